@@ -16,7 +16,7 @@ Raft entry must pass its checksum, and every item that the database still holds 
 The first version passed its test, but failed on a really full disk: it took a request that only lists
 etcd's alarms for an alarm. The replay of entries after the database had the same mistake.
 
-**Limits.** etcd keeps five log files of 64 MB. The count also cannot pass a real alarm, or a checkpoint
+**Limits.** etcd keeps [five log files of 64 MB](bug-recover-lacks-purged-commits.md). The count also cannot pass a real alarm, or a checkpoint
 that a release before 0.3.1 set. `recover` then uses the old checkpoint, and names the gap. Uploads that
 the full disk never stored keep their receipts, and their rounds are reported as incomplete.
 

@@ -14,3 +14,6 @@ deadline of any live node. A file on each node was rejected, because any one nod
 every node is down leaves the same disks and clocks as a longer outage, after which the round is due.
 
 **Tests.** `tests/unit/node/state/rounds/test_stepped_clocks.py`.
+
+`test_a_step_during_a_full_restart_keeps_the_round_open` is expected to fail. Only the monotonic clock of a machine
+that has not rebooted could tell that step from an outage, and no node saves it.

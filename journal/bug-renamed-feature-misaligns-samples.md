@@ -13,3 +13,6 @@ only renamed its features. Refusing both would end the documented way to rename 
 
 **Tests.** `test_renamed_feature_must_not_move_the_others` in
 `tests/unit/site/state/test_saved_encoders.py`.
+
+`test_unrelated_names_do_not_move_the_columns_of_saved_samples` in `tests/unit/site/test_foreign_blends.py` shows the
+limit, with a mean absolute error of 3.5, and is expected to fail.

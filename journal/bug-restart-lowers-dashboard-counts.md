@@ -16,3 +16,5 @@ at its start. The write has its own thread and no fsync, and a stop waits at mos
 since the last write, and a crash within a write or a power cut can lose all, so the page still names the node.
 `tests/unit/node/state/views/dashboard/test_activity.py` and `test_uploads_of_the_last_hour_survive_a_restart` in
 `tests/cluster/test_absent_nodes.py` test it.
+
+`test_uploads_after_the_last_save_survive_a_crash` is expected to fail.

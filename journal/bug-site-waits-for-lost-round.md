@@ -15,3 +15,6 @@ ended, and other clients would still wait.
 
 **Test.** `test_a_poll_for_a_round_that_a_restore_has_lost_ends_at_once` in
 `tests/cluster/test_operations_backup.py`.
+
+**Open for round 1.** That poll has `after=0`, like the poll of a new site before its first upload, which must get 204.
+`test_a_poll_for_round_1_ends_at_once_if_a_restore_has_lost_it` is expected to fail.

@@ -15,7 +15,8 @@ Starting every certificate with the CA would also help other clients. But
 
 **Cost.** At most a few failed handshakes an hour for such a site.
 
-**Not fixable.** A clock that is past a certificate's end looks exactly like an expired certificate.
+**Not fixable.** A clock that is past a certificate's end looks exactly like an expired certificate. It has no `xfail`
+test, because the test below requires a refusal of the same handshake.
 
 **Test.** `test_clock_before_a_renewal_connects_but_refuses_expired_and_foreign_certificates` in
 `tests/unit/site/client/test_tls.py`.

@@ -21,3 +21,6 @@ Voiding only the withdrawn site's spaces would be complete, but helps no site of
 **Test.** `test_rotation_of_an_unrelated_token_does_not_stop_a_site_whose_peers_are_offline` in
 `tests/unit/site/test_foreign_blends.py` is expected to fail.
 `test_withdrawal_voids_a_blend_that_the_site_spoiled_without_being_a_peer` has the case above.
+
+A restore that finds a later withdrawal has the same effect, so
+`test_restore_after_an_unrelated_revocation_does_not_stop_a_site_whose_peers_are_offline` is expected to fail too.

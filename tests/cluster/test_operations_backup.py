@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from protoblend import AsyncSiteClient, BlendExpiredError, create_upload
+from protoblend import AsyncSiteClient, BlendExpiredError, ClusterUnavailableError, create_upload
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import load_cluster
@@ -20,6 +20,7 @@ from tests.support.operations import (
     run_round,
     send_uploads,
 )
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def read_checkpoint(bundle_directory):
@@ -286,6 +287,29 @@ async def test_a_poll_for_a_round_that_a_restore_has_lost_ends_at_once(
     assert (status, problem and problem["code"]) == (410, "blend_expired")
     send_uploads(restored, tokens)
     assert poll_blend()[0] == 204
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="site_waits_for_lost_round_1: its poll has `after=0`, like that of a new site",
+)
+async def test_a_poll_for_round_1_ends_at_once_if_a_restore_has_lost_it(
+    start_cluster, new_directory, tmp_path
+):
+    local = start_cluster(1)
+    tokens, path = enroll_sites(local.cluster), tmp_path / "backup.zip"
+    run_cli("backup", path, "--cluster", local.directory)
+    async with AsyncSiteClient(
+        "bus-0", tokens["bus-0"], local.cluster.urls, ca=local.cluster.ca_path, state_path=None
+    ) as client:
+        receipt = await client.send_upload(create_upload("test", [0], [30], [[1.0, 2.0]]))
+        assert receipt.round == 1
+        local.stop()
+        run_cli("restore", path, new_directory)
+        assert (await client.get_current_round()).round > 1
+        with check_promise(ClusterUnavailableError), pytest.raises(BlendExpiredError):
+            await client.wait_for_blend(5)
 
 
 def test_a_backup_leaves_out_what_only_a_stopped_aggregator_may_hold(

@@ -1,6 +1,7 @@
 """What `recover` keeps of a survivor's commit log."""
 
 import asyncio
+import contextlib
 import shutil
 
 import pytest
@@ -15,6 +16,7 @@ from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import run_cli, wait_until
 from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import assert_receipts_exist, run_round, send_uploads
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def read_survivor(cluster, name, tmp_path):
@@ -28,6 +30,14 @@ async def wait_for_later_checkpoint(log, index):
 
     await wait_until(has_later_checkpoint)
     return await log.get_checkpoint()
+
+
+def restore_old_checkpoints(directory, copy):
+    """A full disk has stored no checkpoint after those in `copy`."""
+    for path in directory.glob("segments/*.checkpoint*"):
+        path.unlink()
+    for path in copy.glob("segments/*.checkpoint*"):
+        shutil.copyfile(path, directory / path.relative_to(copy))
 
 
 async def test_an_upload_that_only_the_leader_logged_gets_no_receipt(create_cluster, tmp_path):
@@ -124,11 +134,7 @@ async def test_commits_that_etcd_has_compacted_are_kept(create_cluster, tmp_path
     await cluster.kill_nodes("node1", "node2")
     directory = cluster.get_data_directory("node1")
     expected = read_survivor(cluster, "node1", tmp_path).state
-    # A full disk has stored no later checkpoint.
-    for path in directory.glob("segments/*.checkpoint*"):
-        path.unlink()
-    for path in copy.glob("segments/*.checkpoint*"):
-        shutil.copyfile(path, directory / path.relative_to(copy))
+    restore_old_checkpoints(directory, copy)
 
     disks = read_survivor(cluster, "node1", tmp_path)
     assert not disks.log_failures
@@ -143,6 +149,54 @@ async def test_commits_that_etcd_has_compacted_are_kept(create_cluster, tmp_path
     disks = read_survivor(cluster, "node1", tmp_path)
     assert disks.state.has_token("shop")
     assert "fails its checksum" in disks.log_failures[0]
+
+
+async def append_padding(etcd, entry_count, size_bytes):
+    """Append Raft entries that make no revision."""
+    operation = {"request_delete_range": {"key": ABSENT_KEY}}
+    request = {"compare": [{"key": b"x" * size_bytes}], "success": [operation]}
+
+    async def try_append():
+        with contextlib.suppress(UnavailableError):
+            return await etcd.call("kv/txn", request, dict)
+
+    for _ in range(entry_count):
+        await wait_until(try_append)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="recover_lacks_purged_commits: a full disk stores no checkpoint before etcd's purge",
+)
+async def test_commits_that_etcd_has_purged_from_a_full_disk_are_kept(create_cluster, tmp_path):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "shop"])
+    await cluster.kill_nodes("node3")
+    copy = await cluster.copy_data_directory("node1")
+    for _ in range(5):
+        await asyncio.to_thread(run_round, config, tokens)
+    directory = cluster.get_data_directory("node1")
+    (first_wal_path,) = directory.glob("etcd/member/wal/*.wal")
+    async with open_etcd_client(cluster, "node1") as etcd:
+        log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 1)
+        header = (await etcd.call("kv/range", {"key": ABSENT_KEY}, dict))["header"]
+        await cluster.admin.change_sites(["shop"], "revoke")
+        checkpoint = await wait_for_later_checkpoint(log, int(header["revision"]))
+        # A log file ends after 64 MB.
+        await append_padding(etcd, 65, 1_000_000)
+        await wait_until(lambda: len(list(first_wal_path.parent.glob("*.wal"))) > 1)
+        await log.compact(checkpoint.log_index)
+    await cluster.kill_nodes("node1", "node2")
+    restore_old_checkpoints(directory, copy)
+    # etcd deletes this file once it has five later ones.
+    first_wal_path.unlink()
+
+    disks = read_survivor(cluster, "node1", tmp_path)
+    progress = disks.state.round, disks.state.has_token("shop")
+    assert progress == (6, False) or "is missing" in disks.log_failures[0]
+    with check_promise():
+        assert progress == (6, False)
 
 
 async def test_disks_that_are_emptied_in_use_name_the_recovery(create_cluster, tmp_path):

@@ -17,6 +17,7 @@ from protoblend.protocol.rounds import RoundRecord
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features
 from tests.support.mock_cluster import SITE_ID, build_problem_response, is_upload
+from tests.support.offline_clusters import OfflineMachine
 from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import create_blend
 from tests.unit.commit_log.test_withdrawals import change_site, close_round, create_fleet
@@ -312,6 +313,21 @@ async def test_renaming_every_feature_does_not_move_the_columns_of_saved_samples
     assert create_site(feature_names=names[::-1]).can_predict
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="unrelated_names_hide_column_order: no remaining name shows that the columns moved",
+)
+async def test_unrelated_names_do_not_move_the_columns_of_saved_samples(create_site):
+    with create_site(feature_names=NAMES) as site:
+        site.add_samples(FEATURES, LABELS)
+        assert np.array_equal(site.predict(FEATURES), LABELS)
+    with contextlib.suppress(StateError), create_site(feature_names=list("stuvwxyz")) as site:
+        counts = site.predict(FEATURES[:, ::-1]) if site.can_predict else LABELS
+        with check_promise():
+            assert np.abs(counts - LABELS).mean() < 0.1
+
+
 def test_site_drops_the_blend_of_revoked_peers_in_algorithm_version_1():
     def can_predict_after_revocation(version):
         state, encoder, uploads = create_fleet(algorithm_version=version), create_encoder(8), {}
@@ -369,3 +385,42 @@ async def test_reset_that_keeps_labels_keeps_no_blend_of_other_tags(cluster, cre
         store.reset(keeps_labels=True)
         store.save()
     assert create_site(tags=tags).can_predict == (tags == BUS_TAGS)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="unrelated_withdrawal_in_restore_drops_blend: it voids the blends of every site",
+)
+def test_restore_after_an_unrelated_revocation_does_not_stop_a_site_whose_peers_are_offline(
+    tmp_path, monkeypatch
+):
+    def apply_next_blend(model, state, peer_uploads):
+        number = state.round
+        close_round(state)
+        uploads = peer_uploads | {"new": model.build_upload(BUS_TAGS)}
+        prepared = PreparedRound(state.unsealed_rounds[number].record, uploads, "")
+        model.apply_blend(prepared.compute_blends(["new"])[0])
+
+    def can_predict_after_restore(is_revoked):
+        """The site `hotel` is never a peer of these buses."""
+        prod, model = machine.create_cluster(), SiteModel(encoder)
+        prod.issue_token("hotel")
+        backup = prod.create_backup()
+        if is_revoked:
+            prod.change_site("revoke", "hotel")
+        apply_next_blend(model, prod.state, bus_uploads)
+        assert model.can_predict
+        prod.stop()
+        apply_next_blend(model, machine.restore_backup(backup, prod).state, {})
+        return model.can_predict
+
+    machine, encoder, bus_uploads = OfflineMachine(tmp_path, monkeypatch), create_encoder(8), {}
+    for index in range(2):
+        peer = SiteModel(encoder)
+        peer.add_samples(10 + draw_features(LABELS, index, 8), LABELS)
+        bus_uploads[f"bus-{index}"] = peer.build_upload(BUS_TAGS)
+    assert can_predict_after_restore(is_revoked=False)
+    can_predict = can_predict_after_restore(is_revoked=True)
+    with check_promise():
+        assert can_predict

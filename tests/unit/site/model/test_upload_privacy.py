@@ -5,6 +5,7 @@ import pytest
 
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model.shared_mean import DAY_SECONDS
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
@@ -103,3 +104,19 @@ def test_noise_of_a_block_is_small_and_stays_through_restarts_and_resets():
     assert np.ptp(prototypes, axis=0).max() < 1e-6
     # The standard error of the mean is 0.18.
     assert 0.05 < np.std(prototypes[0] - rows[:30].mean(axis=0)) < 0.15
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="sample_leak_after_deletion: a new state directory has no record of earlier blocks",
+)
+def test_samples_that_are_added_again_after_deletions_of_the_state_cannot_be_isolated():
+    rows, encoder, sums = np.random.default_rng(1).normal(size=(4, 8)), create_encoder(8), []
+    for index in range(4):
+        model = SiteModel(encoder)
+        model.add_samples(np.delete(rows, index, 0), [1] * 3)
+        sums.append(3 * model.build_upload().get_prototypes()[0])
+    error = np.abs(sum(sums) / 3 - np.array(sums) - rows).max()
+    with check_promise():
+        assert error > 0.01

@@ -185,3 +185,31 @@ async def test_a_corrected_step_restores_the_deadline(monkeypatch):
         await round_clock.close_round_when_due()
     with check_promise():
         assert state.open_round.record.closes_at == pytest.approx(600, abs=10)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="step_during_full_restart_closes_round: only the wall clocks measure an outage",
+)
+async def test_a_step_during_a_full_restart_keeps_the_round_open(monkeypatch):
+    monkeypatch.setattr(clock, "time", time := Clock())
+    state = create_state()
+    follower = AsyncMock(state=state, submit=AsyncMock(side_effect=state.apply))
+
+    async def measure_seconds_until_close(cluster_time):
+        heartbeats = SimpleNamespace(
+            find_round_deadline=lambda _: None, get_cluster_time=lambda **_: cluster_time
+        )
+        round_clock = clock.RoundClock(follower, heartbeats)
+        remaining_seconds = round_clock.get_seconds_until_close()
+        await round_clock.close_round_when_due()
+        return remaining_seconds
+
+    assert await measure_seconds_until_close(0) == 600
+    # Every node is down for 20 s, and no machine reboots.
+    time.seconds += 20
+    assert await measure_seconds_until_close(20) == 580
+    remaining_seconds = await measure_seconds_until_close(3620)
+    with check_promise():
+        assert remaining_seconds >= 570

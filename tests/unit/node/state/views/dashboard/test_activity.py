@@ -13,6 +13,7 @@ from protoblend.node.state.views.dashboard import activity as activity_module
 from protoblend.node.state.views.dashboard.activity import ACTIVITY_FILE, Activity, SavedActivity
 from protoblend.protocol.admin import NodeSummary
 from tests.support.cluster import wait_until
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 async def test_the_overview_has_no_url_of_a_removed_worker(tmp_path):
@@ -105,3 +106,20 @@ async def test_counts_expire_while_a_save_stalls(monkeypatch):
         await wait_until(has_no_uploads)
     finally:
         task.cancel()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="crash_lowers_dashboard_counts: the counts are saved only every 2 s and at a stop",
+)
+async def test_uploads_after_the_last_save_survive_a_crash(tmp_path):
+    activity, metrics = start_activity(tmp_path)
+    metrics.uploads.labels("created").inc()
+    await activity.save_counts()
+    metrics.uploads.labels("created").inc()
+    assert (await activity.read_activity()).uploads == {"created": 2}
+    restarted, _ = start_activity(tmp_path)
+    upload_count = (await restarted.read_activity()).uploads["created"]
+    with check_promise():
+        assert upload_count == 2
