@@ -258,8 +258,9 @@ class EtcdLog:
             nonlocal has_old_member
             term = result.header.raft_term
             has_old_member |= term < self.continuity.term
-            # A later term may have undone `after_index`, which must be detected first.
-            _verify_member(result.header, result, 0 if term > self.continuity.term else after_index)
+            # A healthy member lacks an undone `after_index`, for which `accept_items` must raise.
+            is_suspect = term > self.continuity.term or after_index <= self.continuity.suspect_index
+            _verify_member(result.header, result, 0 if is_suspect else after_index)
             self.continuity.require_current_term(term)
             _verify_items(result.kvs)
 
