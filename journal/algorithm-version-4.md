@@ -110,11 +110,36 @@ MAE of `peer`, version 3 / 4, at `745ea85`. Seeds start at 401, and sites count 
 | The same, 24 further seeds | | | 3.299 / 3.516 |
 
 So fleets of 20 sites lose up to 7%, more than the first estimate. The standard error of the difference is about
-0.1 with 8 seeds, and 0.07 in the last row. The cause was not examined.
+0.1 with 8 seeds, and 0.07 in the last row.
+
+### The cause
+
+Three rules were turned off, one at a time, in `deployment` with 20 sites. These are changes of MAE from version 4, with
+their standard errors over fleets. Sites count in order.
+
+| Change | `multipath`, seeds 401 to 408 | `multipath`, 901 to 912 | `latent`, 401 to 408 | `motion`, 401 to 408 |
+|---|---|---|---|---|
+| Version 3 | -0.22 ± 0.12 | -0.17 ± 0.10 | -0.06 | -0.11 ± 0.09 |
+| **Room types apply only if some upload has a mean** | -0.24 ± 0.13 | -0.14 ± 0.08 | -0.03 ± 0.08 | 0 |
+| No comparison of curves if most types are small | -0.01 ± 0.01 | | | -0.05 ± 0.02 |
+| Other types join a few of the own type whatever their curves | 0.00 ± 0.01 | | | -0.06 ± 0.08 |
+
+So the loss of `multipath` is the price of [applying room types without a mean](bug-room-types-need-a-mean.md).
+Its sites have no unlabelled history, so no upload has a mean for the first 256 of the 300 test rows. Version 3
+ignores all tags until then. Most sites with a large loss hold only class 0, and their type has at most one site with
+occupied labels. Version 3 gives them the classes of other room types, and version 4 few classes or none. Single sites
+gain up to 10.8 people from those classes, and lose up to 7.1. Where sites saw their test rows before they
+uploaded, version 3 was better by only 0.04 ± 0.05, and the screening, the local scales and the second search
+changed no blend.
+
+The rule stays. Without it, a bus that has labelled only its empty room learns from hotel rooms, which is the
+bug that it fixed. `motion` has means from the start. Its loss is about the sum of the two comparisons of curves,
+which also keep other room types out, but it is within the noise.
 
 ## Left open
 
 - [Cells miss small cohorts](bug-cells-miss-small-cohorts.md).
 - The feature weights and the widening of the cutoff still come from the whole space.
-- An error below about five steps passes in a class with one or two holders.
-- A site whose mean is far from its type and near another is taken for wrongly tagged.
+- [An error below about five steps passes](bug-small-error-of-sole-holder-passes.md) in a class with one or two holders.
+- [Part of a sole holder's offset stays](bug-sole-holder-offset-stays.md).
+- A site whose mean is far from its type and near another is [taken for wrongly tagged](bug-right-tag-is-overruled.md).
