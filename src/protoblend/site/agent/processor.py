@@ -230,9 +230,7 @@ def _find_increasing_features(store: SiteStore) -> NDArray[np.bool_] | None:
             recorded = [row for _, row in first_rows]
         rows = np.array(recorded) if len(recorded) > len(rows) else rows
     if not len(rows):
-        # A blend may arrive before the first row, and says nothing about this site's columns.
-        has_counted = store.model.can_predict and store.model.has_unlabelled_rows
-        return np.zeros(rows.shape[1], bool) if has_counted else None
+        return np.zeros(rows.shape[1], bool) if store.model.can_predict else None
     # float32 may not resolve a step of a large counter, such as a Unix time.
     is_increasing = (rows[1:] > rows[:-1]) | ((rows[1:] == rows[:-1]) & (rows[1:] >= 2**24))
     return np.asarray(is_increasing.sum(axis=0) >= _MIN_INCREASING_SHARE * (len(rows) - 1))

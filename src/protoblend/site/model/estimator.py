@@ -147,11 +147,6 @@ class SiteModel:
         return has_blend or bool((self._state.window.samples["label"] != NO_LABEL).any())
 
     @property
-    def has_unlabelled_rows(self) -> bool:
-        """Whether the site has ever accepted a row without a label."""
-        return self._state.unlabelled.total_row_count > 0
-
-    @property
     def is_moved(self) -> bool:
         """Whether the recent rows are not from the room in which the samples were labelled."""
         return self._update_counting_fit().is_moved

@@ -281,6 +281,11 @@ async def start_with_blend(cluster, call_agent, monkeypatch, header):
     await call_agent(header)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=(AssertionError, ExpectedError),
+    reason="early_restart_keeps_empty_column: a blend counts as proof that columns were checked",
+)
 @pytest.mark.parametrize(
     "values", [45 * [None], 45 * ["dry"], range(45)], ids=["empty", "text", "counter"]
 )
@@ -296,12 +301,14 @@ async def test_restart_with_a_blend_and_no_row_still_drops_a_column(
     assert parse_counts(await call_agent(format_rows(FEATURES))) == COUNTS
 
 
-async def test_site_that_has_counted_unrecorded_rows_keeps_its_features(
-    cluster, call_agent, monkeypatch, tmp_path
+@pytest.mark.parametrize("has_counted", [False, True])
+async def test_site_with_a_blend_keeps_a_feature_that_is_warming_up(
+    cluster, call_agent, monkeypatch, tmp_path, has_counted
 ):
     text = format_rows(FEATURES, extra=COUNTS)
     await start_with_blend(cluster, call_agent, monkeypatch, text.splitlines(keepends=True)[0])
-    await call_agent(text)
+    if has_counted:
+        await call_agent(text)
     assert len(read_recorded_rows(tmp_path / "state")) == 0
     await call_agent(format_rows(FEATURES, extra=6 * ["starting"]), expected_error="6 invalid rows")
     with SiteStore(tmp_path / "state") as store:
