@@ -31,13 +31,30 @@ They are now skipped.
 | An inserted line changed another row, of 19,152 | 557 | 6,492 | 0 |
 | Rows under other features were read, of 1,120 | 688 | 700 | 0 |
 
-**Limits.** These lines are ambiguous, and are read as in 0.3.0. A line of the header's width and
-delimiter that names the label column and each feature's column is a header, and so is a comment that
-only lists all columns in another order. A header that renames the label column is not noticed if it
-keeps at most half of the names, or only numeric ones. Unlike in 0.3.0, a line that keeps more is a
-header, and a first column `10` in place of `0` is read as a torn `1` and `0`. A header with other
-features that continues a torn comment is not noticed, in any version.
+**Regressions of that fix.** A second independent test found three, and one lead. All are fixed.
 
-**Cost.** None for valid rows. Fewer lines wait for the next row of a pipe.
+| Name | Line | Correct counts of 200 | Fix |
+|---|---|---|---|
+| `label_suffix_stops_counting` | A first cell `3 people`, `no_label`, or `nan` in a column `n` | 0, now 200 | Beside values, only a torn value may precede the label's name |
+| `long_preamble_hides_header` | A wider commented header before 16 log lines | 0, now 200 | A comment looks ahead 1,000 lines for its row |
+| `torn_comment_hides_header` | `# gain set to 1# label,f7,...` | 0 or 50, now 200 | A header starts after its own `# ` |
+| The lead | `people,2,1,0` after `label,0,1,2` | Read by index | All numeric names beside a label of text are a header |
 
-**Tests.** `tests/unit/site/agent/test_random_lines.py`, and the last five of `test_headers.py`.
+| That test's 16,000 random inputs | 0.3.0 | Before the fix | With the regressions | Now |
+|---|---|---|---|---|
+| Rows were read wrongly | 2,638 | 2,150 | 1,269 | 887 |
+| Rows were lost | 2,548 | 566 | 835 | 484 |
+
+Most of those inputs combine a torn line with a changed header. 16 end worse than in both older
+versions, 14 of them with skipped rows. Another seed gave 850 and 427.
+
+**Limits.** Ten kinds of ambiguous line remain, each with a test in `test_headers.py` that is expected
+to fail and names its cause. Where the choice is between wrong columns and skipped rows, as for a cut
+header, rows are skipped. A first column `10` in place of `0` is read as a torn `1` and `0`.
+`spaced_names_hide_header` could be fixed by allowing spaces if the current names have some, but then a
+comment such as `# label, amp 0, amp 1 (in dB)` would stop all counting.
+
+**Cost.** None for valid rows. In a long run of comments that each end a cell with the label's name,
+each takes 0.7 ms.
+
+**Tests.** `tests/unit/site/agent/test_random_lines.py` and `test_headers.py`.

@@ -111,7 +111,14 @@ def match_later_header(
     offset = _find_offset(records, cells, delimiter, expected_offset, header, is_comment=is_comment)
     if offset is None or offset < 0:
         return None
-    line = HeaderLine(cells[offset:], delimiter, is_torn=offset > 0)
+    # A commented header starts after its own marker, whatever precedes that.
+    has_marker = "# " in cells[offset] and "#" not in "".join(names)
+    if has_marker:
+        cells[offset] = cells[offset].rpartition("# ")[2]
+        line_names[offset] = normalize_name(cells[offset])
+    if not offset and _is_row_with_invalid_label(line_names, header):
+        return None
+    line = HeaderLine(cells[offset:], delimiter, is_torn=offset > 0 or has_marker)
     first_name = line_names[offset].rstrip('"')
     missing_names = set(names).difference(line_names[offset:], [""])
     name = max(filter(first_name.endswith, missing_names), key=len, default=None)
@@ -131,7 +138,8 @@ def match_later_header(
         and line_names[: len(names) - 1] == names[:-1]
         and names[0] in missing_names
     )
-    return None if offset and (has_suffix or (is_comment and missing_names)) else line
+    is_partial_list = is_comment and missing_names and not has_marker
+    return None if offset and (has_suffix or is_partial_list) else line
 
 
 def has_other_features(
@@ -183,6 +191,17 @@ def _find_header_delimiter(text: str, header: Header) -> str | None:
     return max(name_counts, key=name_counts.__getitem__, default=None)
 
 
+def _is_row_with_invalid_label(names: Sequence[str], header: Header) -> bool:
+    """Whether `names` are a row's values after a first cell such as `3 people` or `no_people`.
+
+    False for `12people`, which is a torn value and the label's name.
+    """
+    prefix = names[0].removesuffix(header.names[header.label_index])
+    has_names = _find_text_names(names, header) or _has_most_names(names, header)
+    is_row = len(names) <= len(header.names) and any(map(_is_value, names))
+    return is_row and not (has_names or _VALUE_PREFIX.fullmatch(prefix))
+
+
 def _is_value(text: str) -> bool:
     return is_number(text) or _VALUE_PREFIX.fullmatch(text) is not None
 
@@ -193,10 +212,17 @@ def _find_text_names(names: Sequence[str], header: Header) -> set[str]:
 
 
 def _has_most_names(names: Sequence[str], header: Header) -> bool:
-    """Whether `names` include more than half of those of `header`, and not only numbers."""
-    header_names = set(header.names) - {""}
-    has_majority = 2 * len(header_names.intersection(names)) > len(header_names)
-    return has_majority and bool(_find_text_names(names, header))
+    """Whether `names` include more than half of those of `header`.
+
+    A row may contain numeric names, so those alone must be complete, beside a label of text.
+    """
+    header_names, last_names = set(header.names) - {""}, names[-len(header.names) :]
+    if _find_text_names(names, header):
+        return 2 * len(header_names.intersection(names)) > len(header_names)
+    if len(last_names) < len(header.names) or len(header_names.difference(last_names)) > 1:
+        return False
+    label_cell = last_names[header.label_index]
+    return not (_is_value(label_cell) or is_missing(label_cell))
 
 
 def _find_offset(
@@ -217,7 +243,9 @@ def _find_offset(
     named_count = max(index for index, cell in enumerate(cells) if cell.strip()) + 1
     column_counts = (len(header.names), header.named_column_count) if header else ()
     offsets = list[int]()
-    for record in itertools.islice(records.peek_records(), _MAX_LOOKAHEAD_RECORD_COUNT):
+    # Only a row confirms a comment, and a sensor's settings or log lines may precede that row.
+    max_record_count = _MAX_LINES_BEFORE_HEADER if is_comment else _MAX_LOOKAHEAD_RECORD_COUNT
+    for record in itertools.islice(records.peek_records(), max_record_count):
         if has_comment_marker(record.text):
             continue
         row_delimiter = _select_delimiter(record.text, [delimiter, records.delimiter])

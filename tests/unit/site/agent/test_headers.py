@@ -204,3 +204,97 @@ def test_rows_under_a_header_with_other_features_that_continues_a_header_are_inv
 def test_header_with_numeric_names_may_continue_a_header_with_another_delimiter():
     text = "label,0,1,2\n" + 3 * "4,5,6,7\n" + "label,0,label;2;1;0\n" + 3 * "4;7;6;5\n"
     assert read_rows(text) == (6 * [({"0": 5, "1": 6, "2": 7}, 4, None)], 1)
+
+
+def test_absent_label_may_end_with_the_name_of_its_column():
+    text = "n,a,b\n4,5,6\nnan,nan,7\n4,5,6\n"
+    assert read_rows(text, label="n") == (2 * [({"a": 5, "b": 6}, 4, None)], 1)
+
+
+def mark_ambiguous(name, cause, *values):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{name}: {cause}")
+    return pytest.param(*values, marks=mark, id=name)
+
+
+@pytest.mark.parametrize(
+    ("header", "line"),
+    [
+        mark_ambiguous(
+            "note_taken_for_header",
+            "it has the header's width and names the label",
+            "label,a,b",
+            "label,checked,ok",
+        ),
+        mark_ambiguous(
+            "column_list_taken_for_header",
+            "`savetxt` writes a header as such a comment",
+            "label,a,b",
+            "# label,b,a",
+        ),
+        mark_ambiguous(
+            "cut_header_renames_feature",
+            "its last name may be another feature's",
+            "# label,a,b2",
+            "# label,a,b",
+        ),
+        mark_ambiguous(
+            "row_taken_for_numeric_header",
+            "its label is text, and its values are all names",
+            "label,0,1",
+            "unknown,1,0",
+        ),
+    ],
+)
+def test_ambiguous_line_affects_no_row(header, line):
+    rows = 3 * "4,5,6\n"
+    assert read_rows(f"{header}\n{rows}{line}\n{rows}")[0] == read_rows(f"{header}\n{2 * rows}")[0]
+
+
+@pytest.mark.parametrize(
+    ("header", "line"),
+    [
+        mark_ambiguous(
+            "renamed_label_hides_header", "it keeps too few names", "label,a,b", "people,x,y"
+        ),
+        mark_ambiguous(
+            "spaced_names_hide_header",
+            "new names with a space are taken for prose",
+            "# label,link 0,link 1",
+            "# label,link 2,link 3",
+        ),
+        mark_ambiguous(
+            "torn_text_hides_header",
+            "the line is taken for a row with an invalid label",
+            "label,0,1",
+            "bootlabel,2,3",
+        ),
+    ],
+)
+def test_rows_under_an_ambiguous_header_with_other_features_are_skipped(header, line):
+    rows = 3 * "4,5,6\n"
+    assert read_rows(f"{header}\n{rows}{line}\n{rows}")[0] == read_rows(f"{header}\n{rows}")[0]
+
+
+@pytest.mark.parametrize(
+    "later_lines",
+    [
+        mark_ambiguous(
+            "torn_word_renames_column",
+            "`disconna` may be another column's name",
+            "wifi disconna,b,label\n5,6,4\n",
+        ),
+        mark_ambiguous(
+            "torn_comment_resembles_column_list",
+            "a comment such as `columns b,a` is no header",
+            "# gain set to b,a,label\n6,5,4\n",
+        ),
+        mark_ambiguous(
+            "cut_row_hides_commented_header",
+            "one row of the old width refutes the comment",
+            "# seq,a,b,label\n7,5,\n7,5,6,4\n7,5,6,4\n",
+        ),
+    ],
+)
+def test_rows_under_an_ambiguous_header_with_the_same_features_are_read(later_lines):
+    rows, _ = read_rows("a,b,label\n" + 3 * "1,2,3\n" + later_lines)
+    assert rows[-1] == ({"a": 5, "b": 6}, 4, None)

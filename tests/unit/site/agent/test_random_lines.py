@@ -56,7 +56,7 @@ class RandomTable:
             pairs = zip(names, cells, strict=True)
             return join(text if name in replaced_names else cell for name, cell in pairs)
 
-        return {
+        lines = {
             "comment_with_columns": f"# {column_list}",
             "comment_with_prefix": f"# {choose(['The columns are', 'columns:'])} {column_list}",
             "comment_with_suffix": f"# {column_list}{separator}in this order",
@@ -77,8 +77,12 @@ class RandomTable:
             "missing_value": replace_cells([feature], missing),
             "missing_features": replace_cells(self.features, missing),
             "text_value": replace_cells([feature], "overflow"),
-            "text_label": replace_cells(["label"], "unknown"),
         }
+        # A label of text beside all numeric names is a header, as in `label_renamed`.
+        if set(names).difference(cells, ["label"]):
+            lines["text_label"] = replace_cells(["label"], "unknown")
+            lines["label_suffix"] = replace_cells(["label"], choose(["3 label", "no_label"]))
+        return lines
 
     def draw_other_headers(self):
         """Return headers of the same width that lack a feature, by kind."""
@@ -89,10 +93,8 @@ class RandomTable:
             "all_renamed": new_names,
             "one_renamed": {feature: new_names[feature]},
             "repeated": {self.features[1]: self.features[0]},
+            "label_renamed": reversed_names | {"label": "people"},
         }
-        # Without a known name of text, a header cannot be told from a row.
-        if self.time_kind or not all(map(str.isdecimal, self.features)):
-            replacements["label_renamed"] = reversed_names | {"label": "people"}
         return {
             kind: [mapping.get(name, name) for name in self.names]
             for kind, mapping in replacements.items()
@@ -149,3 +151,18 @@ def test_rows_under_a_reordered_header_are_read_by_name(layout, marker):
         for kind, line in table.draw_invalid_lines().items():
             changed_lines = [*lines, *later_lines[:index], line, *later_lines[index:]]
             assert read_valid_rows(changed_lines) == expected_rows, (kind, changed_lines)
+
+
+@pytest.mark.parametrize("layout", LAYOUTS, ids=str)
+@pytest.mark.parametrize("fragment", ["", "# gain set to 1", "# gain: 1"])
+def test_commented_header_may_continue_a_comment_and_precede_a_preamble(layout, fragment):
+    for seed in range(8):
+        table = RandomTable(seed, *layout)
+        lines = ["# " + table.delimiter.join(table.names), *table.draw_rows(table.names)]
+        table.random.shuffle(table.names)
+        names = table.names + table.random.choice([[], ["seq"]])
+        preamble = table.random.choice([0, 16, 300]) * [table.random.choice(["# gain: 3", "boot"])]
+        header, rows = "# " + table.delimiter.join(names), table.draw_rows(names)
+        expected_rows = read_valid_rows(lines) + read_valid_rows([header, *rows])
+        later_lines = [fragment + header, *preamble, *rows]
+        assert read_valid_rows(lines + later_lines) == expected_rows, (lines[0], later_lines[0])
