@@ -30,6 +30,23 @@ with the status `ok` outside their interval from 2.2% to 3.6%. In two test cases
 Also refitting the unadapted classifier corrected those two, but a case with a constant gain then had an MAE of
 0.22, against its limit of 0.1.
 
+A sixth attempt kept the limit, and shifted the labelled means by an estimated gain. It did so if a change of gain
+explained the last two runs better than drift of unknown size, by the odds of `_find_nearest_count` with the
+curve's uncertainty. The MAE of `gain_change_counts_as_people` fell from 3.00 to 0.19. On 89 random sites:
+
+| Rows after the labels | MAE, before / after | Status `ok` outside the interval | Largest rise of a site's MAE |
+|---|---|---|---|
+| Unchanged | 0.01 / 0.01 | 0% / 0% | 0 |
+| With a random offset | 0.02 / 0.03 | 0% / 0.2% | 0.11 |
+| With another gain | 1.64 / 0.40 | 13% / 6% | 0 |
+| With another gain for 150 of 800 rows | 0.33 / 0.25 | 6% / 6% | 0.24 |
+| With a constant gain, but people change the features more evenly | 0.55 / 1.34 | 11% / 32% | 2.78 |
+
+It was not kept, because no rule can get both the third and the last row right. Let one person add `m + d`, where
+`m` is the same in all features and `d` is the rest. Then `c` people after a gain of `k m` add `(c + k) m + c d`.
+So do `c + k` people at a constant gain, on a day when `d` is scaled by `c / (c + k)`. While the count is steady, the
+rows have the same distribution, so only a prior decides, and here `d` is 5% to 20% of `m`.
+
 **Tried for the interval.** Three ways of adding the fits' disagreement as a variance each left a site at
 which all intervals missed. The error has one sign, and a symmetric kernel hardly reaches the end of the range.
 

@@ -14,10 +14,21 @@ excludes 0 on most of their empty rows. At worst, such a room counts as 17 peopl
 
 **Cause.** `find_empty_room` does not detect these rooms, and their rows are nearer to an occupied class than
 to the extrapolated class 0. So `_is_low_anchor_empty` is false, and the rows are taken for steady people.
+In the two sites of the test, the extrapolated curve is also nearly flat below the labels.
 
-**Fix.** None.
+The interval excluded 0 although these counts had deviations of 6 and 28 people. For a labelled class of a
+calibrated site, the lower bound dropped the probability below 0.
+
+**Fix,** of the interval only. A site that lacks class 0 and has not found its empty room assigns that probability to
+the count 0 in every class, as an uncalibrated site does. Counting in order, the sites with the status `ok` and an
+interval that excludes 0 on most empty rows fell from 4 of the 400 to 1, which counts them as 3.5 people on average.
+No count changes.
+
+**Cost.** The mean width of those 400 sites' occupied rows rose from 6.68 to 6.71 people.
 
 **Tried.** If `_is_low_anchor_empty` is always true, three of four such sites count 0. That undoes `a5cd346`,
-before which 39 of 40 sites counted two steady people as 0.
+before which 39 of 40 sites counted two steady people as 0. A [linear extrapolation](bug-high-labels-interval-excludes-zero.md#three-adjacent-labels)
+counts both sites of the test as 0, but harms others.
 
-**Test.** `test_empty_room_is_not_counted_as_a_crowd_with_only_high_labels` is expected to fail.
+**Tests.** `test_interval_of_an_undetected_empty_room_includes_zero`.
+`test_empty_room_is_not_counted_as_a_crowd_with_only_high_labels` is expected to fail.

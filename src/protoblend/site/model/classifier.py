@@ -120,8 +120,9 @@ class CountClassifier:
 
     @cached_property
     def _error_kernels(self) -> Floats:
-        # An uncalibrated site that has not found its empty room may be counting it.
-        may_be_empty = not self.is_calibrated and self.adaptation.empty_room is None
+        # A site that has not found its empty room may be counting it, unless it knows class 0.
+        knows_empty_class = self.is_calibrated and self.adaptation.min_known_count == 0
+        may_be_empty = not knows_empty_class and self.adaptation.empty_room is None
         # So may any site, in a class that is extrapolated below its labels and blend.
         is_extrapolated = np.arange(len(self.adaptation.prior)) < self.adaptation.min_known_count
         return build_error_kernels(self.adaptation.count_deviations, is_extrapolated | may_be_empty)
@@ -141,6 +142,9 @@ class CountClassifier:
         low_margin, high_margin = self.adaptation.interval_margins
         values = values + np.array([[0], [-low_margin], [high_margin]])
         counts, low, high = np.clip(values, 0, self._max_known_count)
+        if self.adaptation.empty_room is None:
+            # No sample, blend or empty row bounds a count below `min_known_count`.
+            low[counts < self.adaptation.min_known_count] = 0
         estimates = CountEstimates(counts, low, high, OK if self.is_calibrated else UNCALIBRATED)
         estimates.high[is_beyond], estimates.status[is_beyond] = self.max_count, OUT_OF_RANGE
         return estimates

@@ -44,27 +44,25 @@ def test_rows_far_from_the_curve_become_class_0_although_class_1_is_nearer(index
     assert model.predict(site.test.features)[site.test.labels == 0].mean() < 0.15
 
 
-@pytest.mark.parametrize(
-    "classes",
-    [
-        (15, 17, 20),
-        (14, 17, 20),
-        pytest.param(
-            (18, 19, 20),
-            marks=pytest.mark.xfail(
-                reason="adjacent_high_labels_overcount: the interval omits the slope's error",
-                raises=BrokenPromiseError,
-                strict=True,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("classes", [(15, 17, 20), (14, 17, 20), (18, 19, 20)])
 def test_interval_of_an_empty_room_includes_zero_with_labels_of_a_full_room(classes):
     labels = np.repeat(classes, 30)
     model = train_model(create_rows(labels, 0, 64), labels)
     estimates = model.count_rows(create_rows(np.zeros(300), 0, 64))
+    assert np.mean((estimates.low > 0) & (estimates.status == "ok")) < 0.3
+
+
+@pytest.mark.xfail(
+    reason="adjacent_high_labels_overcount: far below three adjacent labels, the curve turns back",
+    raises=BrokenPromiseError,
+    strict=True,
+)
+def test_empty_room_is_not_counted_as_a_crowd_with_adjacent_high_labels():
+    labels = np.repeat([18, 19, 20], 30)
+    model = train_model(create_rows(labels, 0, 64), labels)
+    counts = model.count_rows(create_rows(np.zeros(300), 0, 64)).counts
     with check_promise():
-        assert np.mean((estimates.low > 0) & (estimates.status == "ok")) < 0.3
+        assert counts.mean() < 3
 
 
 def test_interval_of_an_empty_room_includes_zero_with_only_high_labels():
