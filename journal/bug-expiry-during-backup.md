@@ -6,10 +6,13 @@ the restored node also logged "data is lost" and raised `protoblend_lost_segment
 
 **Cause.** The backup left expired rounds out of its report, but its saved state still listed their receipts as retained.
 
-**Fix.** If a missing record has expired, the backup applies the cluster's present retention to its saved state. That state then
-needs only records that the cluster kept throughout the backup.
+**Fix.** The saved state expires its oldest rounds as far as their receipts had expired before they were copied.
 
-**Cost.** Such a backup also restores as expired any round that it had copied before the cluster expired it. Earlier backup files
-still cause the report.
+**Undone.** A first version applied the cluster's whole present retention. When an independent test of that fix lowered the
+retention during a backup, its restore had 5 of the 37 rounds that the file held intact.
 
-**Test.** `test_rounds_that_expire_during_a_backup_are_expired_in_its_restore` in `tests/unit/admin/backup/test_backups.py`.
+**What remains.** If the retention is lowered during a backup, a round between two copied ones can be missing, and the restore
+rightly names it. Earlier backup files still cause the report.
+
+**Tests.** `test_rounds_that_expire_during_a_backup_are_expired_in_its_restore` and
+`test_a_round_that_expires_after_it_was_copied_is_restored`.

@@ -6,6 +6,7 @@ Besides the retained rounds, a backup holds the `snapshot` of the cluster's stat
 
 import contextlib
 import functools
+import itertools
 import os
 import zipfile
 from collections.abc import Iterator
@@ -90,12 +91,11 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
         lost_uploads = {
             n: ids for n, ids in download.lost_uploads.items() if states.get(n) == "closed"
         }
-        if (lost_rounds, lost_uploads) != (download.lost_rounds, download.lost_uploads):
-            # With the cluster's present retention, `state` needs no record that has expired.
-            state.expire_rounds(
-                next((n for n in state.closed_rounds if states.get(n) == "closed"), state.round),
-                [number for number in state.closed_rounds if number not in states],
-            )
+        # Only the oldest receipts can expire in `state`, and those that were copied must not.
+        missed_rounds = set(download.lost_rounds).difference(states)
+        receipt_rounds = list(itertools.takewhile(missed_rounds.__contains__, state.closed_rounds))
+        upload_rounds = download.lost_uploads.keys() - lost_uploads.keys()
+        state.expire_rounds(max([-1, *receipt_rounds, *upload_rounds]) + 1, receipt_rounds)
         archive.writestr(LIST_MEMBER, msgspec.json.encode(archive.namelist()))
         write_state(archive, state, cluster.config.cluster_id)
     return Backup(

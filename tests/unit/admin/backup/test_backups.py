@@ -182,3 +182,22 @@ def test_rounds_that_expire_during_a_backup_are_expired_in_its_restore(
     assert machine.restoration.incomplete_rounds == []
     assert [number for number, _ in state.list_stored_rounds()] == expected_rounds
     assert state.oldest_upload_round == min(3 + later_round_count, 6)
+
+
+@pytest.mark.parametrize("missing_round", [1, 3])
+def test_a_round_that_expires_after_it_was_copied_is_restored(machine, prod, missing_round):
+    async def get_records(key, digests):
+        is_missing = key.kind != "checkpoint" and key.number == missing_round
+        return [machine.payloads[digest] for digest in digests if not is_missing]
+
+    for _ in range(5):
+        close_sealed_round(machine, prod)
+    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client.get_snapshot.return_value = encode_state(prod.state)
+    # An operator has lowered the retention by the end of the backup.
+    client.list_rounds.return_value = [s for s in list_round_summaries(prod.state) if s.round >= 5]
+    result = asyncio.run(create_backup(client, path := machine.create_path("backup")))
+    prod.stop()
+    state = machine.restore_backup(path, prod).state
+    assert result.closed_round_count == 4
+    assert state.closed_rounds.keys() - {missing_round} == {1, 2, 3, 4, 5} - {missing_round}
