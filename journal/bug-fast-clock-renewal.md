@@ -13,3 +13,6 @@
 which contacts no node, and the commands of a local cluster.
 
 **Tests.** `tests/cluster/test_fast_clock.py`. `test_a_renewal_that_reaches_no_node_writes_no_future_certificate` is expected to fail.
+
+An independent test of this fix found that it missed nodes of 0.3.0 that only a load balancer reaches. That status now
+also takes its time from the `Date` header (`test_a_fast_clock_rotates_no_key_of_a_released_node`).

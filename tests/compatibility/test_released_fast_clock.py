@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
@@ -39,6 +40,8 @@ async def test_a_fast_clock_rotates_no_key_of_a_released_node(tmp_path, monkeypa
         local.wait_until_ready()
         advance_clock(monkeypatch, 8)
         async with AdminClient(local.cluster) as client:
+            balancer_status = await client.get_balancer_status(node.url, timeout_seconds=30)
+            assert balancer_status.unix_time == pytest.approx(time.time(), abs=60)
             with pytest.raises(AdminError, match="clock is 8 days ahead of the cluster's"):
                 await rotate_node_keys(client, pytest.fail)
         assert key_path.read_bytes() == key

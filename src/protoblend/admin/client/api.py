@@ -109,17 +109,21 @@ class AdminClient:
             body = await self._transport.request_once(
                 node, "GET", "/v1/admin/status", None, timeout_seconds, timeout_seconds
             )
-        status = msgspec.json.decode(body, type=NodeStatus)
-        # The status of release 0.3.0 has no `unix_time`.
-        status.unix_time = status.unix_time or self._transport.response_times.get(status.name)
-        return status
+        return self._decode_status(body)
 
     async def get_balancer_status(self, url: str, timeout_seconds: float = 1.5) -> NodeStatus:
         """Return the view of the node that the balancer at `url` chooses, in one attempt."""
         body = await self._transport.request_once(
             url, "GET", "/v1/admin/status", None, timeout_seconds, timeout_seconds
         )
-        return msgspec.json.decode(body, type=NodeStatus)
+        return self._decode_status(body, url)
+
+    def _decode_status(self, body: bytes, balancer_url: str | None = None) -> NodeStatus:
+        status = msgspec.json.decode(body, type=NodeStatus)
+        # The status of release 0.3.0 has no `unix_time`.
+        response_time = self._transport.response_times.get(balancer_url or status.name)
+        status.unix_time = status.unix_time or response_time
+        return status
 
     async def get_settings(self) -> RoundSettings:
         body = await self._transport.request("GET", "/v1/admin/settings")

@@ -51,7 +51,7 @@ class AdminTransport:
         # A balancer comes second, for an operator who cannot reach the nodes themselves.
         self._targets: list[Target] = [nodes[0], *cluster.balancer_urls, *nodes[1:]]
         self._retry_seconds = retry_seconds
-        # By node name, the Unix time in the `Date` header of its last successful response.
+        # By node name or balancer URL, the Unix time of the last successful response's `Date`.
         self.response_times: dict[str, float] = {}
         self._cutoff_times = read_cutoff_times(cluster.directory)
         self._session = aiohttp.ClientSession(
@@ -186,8 +186,8 @@ class AdminTransport:
             raise UnavailableError(f"the connection failed: {error}") from None
         if response.status >= 300:
             raise _convert_refusal(response.status, body)
-        if not isinstance(node, str) and (date := parsedate_tz(response.headers.get("Date", ""))):
-            self.response_times[node.name] = mktime_tz(date)
+        if date := parsedate_tz(response.headers.get("Date", "")):
+            self.response_times[node if isinstance(node, str) else node.name] = mktime_tz(date)
         return body
 
 
