@@ -48,6 +48,14 @@ They are now skipped.
 Most of those inputs combine a torn line with a changed header. 16 end worse than in both older
 versions, 14 of them with skipped rows. Another seed gave 850 and 427.
 
+A third independent test found three more, which are fixed too. No result of those 16,000 inputs changed.
+
+| Name | Input | Fix |
+|---|---|---|
+| `label_suffix_still_stops_counting` | `lobby,NA,NA` under the label `y` | A line that names no column is a row if it has missing, repeated or decimal cells |
+| `settings_hide_later_header` | `channel,6` and `bandwidth,40` under a later header, whose rows were then read by the old indices | A line that is too short for the features gives no column count |
+| `comment_stalls_live_counts` | A comment among rows that start with `#4 bus` withheld 1,000 counts | The lookahead uses the header's rule for comments |
+
 **Limits.** Ten kinds of ambiguous line remain, each with a test in `test_headers.py` that is expected
 to fail and names its cause. Where the choice is between wrong columns and skipped rows, as for a cut
 header, rows are skipped. A first column `10` in place of `0` is read as a torn `1` and `0`.

@@ -22,6 +22,8 @@ _MAX_LOOKAHEAD_RECORD_COUNT = 16
 _TOKEN = re.compile(r"""[^\s,;|:="'()\[\]{}]+""")
 _NAME = re.compile(r"[^\W\d][\w .-]*")
 _VALUE_PREFIX = re.compile(r"\s*[-+]?\d[-+\d.:]*")
+# A decimal number, a date or a time. An integer may be a feature's name.
+_NON_INTEGER_VALUE = re.compile(r"[-+]?\d+[-.:/]\d[-+\d.:/ etz]*")
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -93,7 +95,7 @@ def find_first_header(
 
 
 def match_later_header(
-    records: RecordReader, text: str, header: Header, *, is_comment: bool
+    records: RecordReader, text: str, header: Header, feature_count: int, *, is_comment: bool
 ) -> HeaderLine | None:
     """Return the header that the record `text` ends with, if it resembles the current `header`.
 
@@ -108,8 +110,10 @@ def match_later_header(
         return HeaderLine(cells, delimiter, is_torn=False)
     has_values = any(map(_VALUE_PREFIX.match, set(line_names).difference(names)))
     expected_offset = max(len(cells) - len(names), 0) if has_values else 0
-    offset = _find_offset(records, cells, delimiter, expected_offset, header, is_comment=is_comment)
-    if offset is None or offset < 0:
+    offset = _find_offset(
+        records, cells, delimiter, expected_offset, header, feature_count, is_comment=is_comment
+    )
+    if offset is None or offset < 0 or _has_only_label_suffix(line_names, offset, header):
         return None
     # A commented header starts after its own marker, whatever precedes that.
     has_marker = "# " in cells[offset] and "#" not in "".join(names)
@@ -202,6 +206,21 @@ def _is_row_with_invalid_label(names: Sequence[str], header: Header) -> bool:
     return is_row and not (has_names or _VALUE_PREFIX.fullmatch(prefix))
 
 
+def _has_only_label_suffix(names: Sequence[str], offset: int, header: Header) -> bool:
+    """Whether `names` resemble `header` only as `lobby,NA,NA` resembles `y,a,b`.
+
+    The cells after `offset` must then include one that no header has.
+    """
+    if _find_text_names(names, header) or _has_most_names(names, header):
+        return False
+    new_names = [name for name in names[offset + 1 :] if name and name not in header.names]
+    if len(set(new_names)) < len(new_names) or any(map(is_missing, new_names)):
+        return True
+    # Features may be named by their frequencies, such as `2412.5`.
+    has_value_names = any(map(_NON_INTEGER_VALUE.fullmatch, header.names))
+    return not has_value_names and any(map(_NON_INTEGER_VALUE.fullmatch, new_names))
+
+
 def _is_value(text: str) -> bool:
     return is_number(text) or _VALUE_PREFIX.fullmatch(text) is not None
 
@@ -231,6 +250,7 @@ def _find_offset(
     delimiter: str,
     expected_offset: int,
     header: Header | None = None,
+    feature_count: int = 0,
     *,
     is_comment: bool = False,
 ) -> int | None:
@@ -246,10 +266,15 @@ def _find_offset(
     # Only a row confirms a comment, and a sensor's settings or log lines may precede that row.
     max_record_count = _MAX_LINES_BEFORE_HEADER if is_comment else _MAX_LOOKAHEAD_RECORD_COUNT
     for record in itertools.islice(records.peek_records(), max_record_count):
-        if has_comment_marker(record.text):
+        if has_comment_marker(record.text) and (
+            header is None or header.is_comment(record.text, records.delimiter)
+        ):
             continue
         row_delimiter = _select_delimiter(record.text, [delimiter, records.delimiter])
         row = split_cells(record.text, row_delimiter)
+        # A setting such as `channel,6` cannot hold the label and the features.
+        if len(row) <= feature_count:
+            continue
         # With numbers as names, a list of the columns also has numbers.
         is_name_list = header and header.names[header.label_index] in map(normalize_name, row)
         if not any(map(is_number, row)) or (is_name_list and row_delimiter != delimiter):

@@ -288,7 +288,9 @@ class RowReader:
 
     def _replace_header(self, text: str, *, is_comment: bool) -> bool:
         """Adopt a header in `text` that has every column in use. Returns whether that is all."""
-        line = match_later_header(self._records, text, self.header, is_comment=is_comment)
+        line = match_later_header(
+            self._records, text, self.header, len(self._feature_indices), is_comment=is_comment
+        )
         if not line:
             return False
         is_plain_comment = is_comment and not self._has_comment_headers

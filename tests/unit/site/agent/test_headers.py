@@ -211,6 +211,49 @@ def test_absent_label_may_end_with_the_name_of_its_column():
     assert read_rows(text, label="n") == (2 * [({"a": 5, "b": 6}, 4, None)], 1)
 
 
+@pytest.mark.parametrize(
+    ("label", "line"),
+    [
+        ("y", "lobby,NA,NA"),
+        ("y", "lobby,2027-01-08 09:00:00,lost"),
+        ("count", "headcount,dB,dB"),
+        ("pax", "3pax,5.5,6"),
+        ("n", "nan,9.1,9.nan,5.5,6.5"),
+    ],
+)
+def test_row_whose_cell_ends_with_the_name_of_the_label_affects_no_row(label, line):
+    text = f"{label},a,b\n4,5,6\n{line}\n" + 2 * "4,5,6\n"
+    assert read_rows(text, label=label) == (3 * [({"a": 5, "b": 6}, 4, None)], 1)
+
+
+def test_torn_header_with_other_decimal_names_is_no_row():
+    text = "n,2412.0,2412.5\n4,5,6\n4,5n,2462.0,2462.5\n" + 3 * "1,2,3\n"
+    assert read_rows(text, label="n") == ([({"2412.0": 5, "2412.5": 6}, 4, None)], 4)
+
+
+@pytest.mark.parametrize("settings", ["channel,6\nbandwidth,40\n", "42\n43\n"])
+@pytest.mark.parametrize(
+    ("names", "delimiter"),
+    [
+        (["time", "label", "b", "a"], ","),
+        (["time", "label", "a", "b", "seq"], ","),
+        (["time", "label", "a", "b"], ";"),
+    ],
+)
+def test_settings_under_a_later_header_do_not_hide_it(settings, names, delimiter):
+    later_run = format_run(names, delimiter).replace("\n", "\n" + settings, 1)
+    assert read_rows(format_run(["time", "label", "a", "b"]) + later_run)[0] == 6 * [EXPECTED_ROW]
+
+
+def test_comment_withholds_no_row_whose_first_cell_starts_like_a_comment():
+    row = "#4 bus,4,5,6\n"
+    text = f"device,label,a,b\n{row}# counter offline, rows have no label\n" + 2000 * row
+    stream = PipeInput(text)
+    reader = RowReader(stream, ColumnOptions(features=["a", "b"]), reads_ahead=False)
+    assert all(isinstance(row, Row) for row in itertools.islice(reader, 2))
+    assert text[: stream.tell()].count(row) <= 3
+
+
 def mark_ambiguous(name, cause, *values):
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{name}: {cause}")
     return pytest.param(*values, marks=mark, id=name)
