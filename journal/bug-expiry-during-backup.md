@@ -11,8 +11,10 @@ the restored node also logged "data is lost" and raised `protoblend_lost_segment
 **Undone.** A first version applied the cluster's whole present retention. When an independent test of that fix lowered the
 retention during a backup, its restore had 5 of the 37 rounds that the file held intact.
 
-**What remains.** If the retention is lowered during a backup, a round between two copied ones can be missing, and the restore
-rightly names it. Earlier backup files still cause the report.
+**What remains.** A second independent test found `expired_gap_is_reported_as_lost`. If expiry overtakes a backup that has
+already copied a round, the restore still reports the gap as lost. A state can expire only its oldest rounds, so the choice is
+between that alert and dropping intact rounds. One case of `test_a_round_that_expired_before_its_copy_is_not_lost` is expected
+to fail. Earlier backup files also cause the report.
 
 **Tests.** `test_rounds_that_expire_during_a_backup_are_expired_in_its_restore` and
 `test_a_round_that_expires_after_it_was_copied_is_restored`.

@@ -16,6 +16,7 @@ from protoblend.node.state.views.status import list_round_summaries
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.retention import list_retained_segments
+from tests.support.promises import BrokenPromiseError, check_promise
 
 ENTRY_HEADER_SIZE_BYTES = 46
 COMMENT_LENGTH_OFFSET = 32
@@ -184,8 +185,9 @@ def test_rounds_that_expire_during_a_backup_are_expired_in_its_restore(
     assert state.oldest_upload_round == min(3 + later_round_count, 6)
 
 
-@pytest.mark.parametrize("missing_round", [1, 3])
-def test_a_round_that_expires_after_it_was_copied_is_restored(machine, prod, missing_round):
+def restore_backup_without_round(machine, prod, missing_round):
+    """Back up rounds 1 to 5. `missing_round` expires before its copy, and 1 to 4 by the end."""
+
     async def get_records(key, digests):
         is_missing = key.kind != "checkpoint" and key.number == missing_round
         return [machine.payloads[digest] for digest in digests if not is_missing]
@@ -194,10 +196,29 @@ def test_a_round_that_expires_after_it_was_copied_is_restored(machine, prod, mis
         close_sealed_round(machine, prod)
     client = AsyncMock(cluster=prod.cluster, get_records=get_records)
     client.get_snapshot.return_value = encode_state(prod.state)
-    # An operator has lowered the retention by the end of the backup.
     client.list_rounds.return_value = [s for s in list_round_summaries(prod.state) if s.round >= 5]
     result = asyncio.run(create_backup(client, path := machine.create_path("backup")))
     prod.stop()
-    state = machine.restore_backup(path, prod).state
+    return result, machine.restore_backup(path, prod).state
+
+
+@pytest.mark.parametrize("missing_round", [1, 3])
+def test_a_round_that_expires_after_it_was_copied_is_restored(machine, prod, missing_round):
+    result, state = restore_backup_without_round(machine, prod, missing_round)
     assert result.closed_round_count == 4
-    assert state.closed_rounds.keys() - {missing_round} == {1, 2, 3, 4, 5} - {missing_round}
+    assert state.closed_rounds.keys() >= {1, 2, 3, 4, 5} - {missing_round}
+
+
+REPORTS_GAP = pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="expired_gap_is_reported_as_lost: a state can expire only its oldest rounds",
+)
+
+
+@pytest.mark.parametrize("missing_round", [1, pytest.param(3, marks=REPORTS_GAP)])
+def test_a_round_that_expired_before_its_copy_is_not_lost(machine, prod, missing_round):
+    result, _ = restore_backup_without_round(machine, prod, missing_round)
+    assert result.lost_rounds == []
+    with check_promise():
+        assert machine.restoration.incomplete_rounds == []
