@@ -56,7 +56,19 @@ A third independent test found three more, which are fixed too. No result of tho
 | `settings_hide_later_header` | `channel,6` and `bandwidth,40` under a later header, whose rows were then read by the old indices | A line that is too short for the features gives no column count |
 | `comment_stalls_live_counts` | A comment among rows that start with `#4 bus` withheld 1,000 counts | The lookahead uses the header's rule for comments |
 
-**Limits.** Ten kinds of ambiguous line remain, each with a test in `test_headers.py` that is expected
+A fourth test found that two of those rules were too broad, and one too narrow.
+
+| Name | Input | Fix |
+|---|---|---|
+| `narrow_header_prevents_exit` | The rows under a header with fewer features were taken for settings | Short lines are skipped only under a line that names every feature |
+| `comments_confirm_header` | Commented-out rows gave a header their column count | Such a line only ends a comment's lookahead, and only with the current width |
+| `settings_cut_first_header` | Settings under a first header such as `-4,...,4,label` | A row has more than half of the line's cells |
+
+Of that test's 20,000 generated inputs, most with torn lines or settings, 0.3.0 misreads 10,530, the code before all
+these fixes 4,931, and the present code 2,548. 175 are worse than before the fixes. Each round of rules caused new
+regressions on rarer inputs, so we stopped here.
+
+**Limits.** Twelve kinds of ambiguous line remain, each with a test in `test_headers.py` that is expected
 to fail and names its cause. Where the choice is between wrong columns and skipped rows, as for a cut
 header, rows are skipped. A first column `10` in place of `0` is read as a torn `1` and `0`.
 `spaced_names_hide_header` could be fixed by allowing spaces if the current names have some, but then a

@@ -80,7 +80,9 @@ def find_first_header(
             break
     if header_cells:
         if _VALUE_PREFIX.fullmatch(header_cells[0]) and header_cells[0].strip() not in ("0", "1"):
-            offset = _find_offset(records, header_cells, records.delimiter, 0)
+            # A torn row adds fewer cells than the header has.
+            min_width = len(header_cells) // 2 + 1
+            offset = _find_offset(records, header_cells, records.delimiter, 0, min_width)
             if offset and offset > 0:
                 first_cell, *other_cells = header_cells[offset:]
                 header_cells = [first_cell.lstrip("-+.:0123456789# "), *other_cells]
@@ -95,7 +97,7 @@ def find_first_header(
 
 
 def match_later_header(
-    records: RecordReader, text: str, header: Header, feature_count: int, *, is_comment: bool
+    records: RecordReader, text: str, header: Header, features: Sequence[str], *, is_comment: bool
 ) -> HeaderLine | None:
     """Return the header that the record `text` ends with, if it resembles the current `header`.
 
@@ -110,8 +112,10 @@ def match_later_header(
         return HeaderLine(cells, delimiter, is_torn=False)
     has_values = any(map(_VALUE_PREFIX.match, set(line_names).difference(names)))
     expected_offset = max(len(cells) - len(names), 0) if has_values else 0
+    # A setting such as `channel,6` is too short for the label and the features.
+    min_width = len(features) + 1 if set(features).issubset(line_names) else 0
     offset = _find_offset(
-        records, cells, delimiter, expected_offset, header, feature_count, is_comment=is_comment
+        records, cells, delimiter, expected_offset, min_width, header, is_comment=is_comment
     )
     if offset is None or offset < 0 or _has_only_label_suffix(line_names, offset, header):
         return None
@@ -249,12 +253,12 @@ def _find_offset(
     cells: Sequence[str],
     delimiter: str,
     expected_offset: int,
+    min_width: int,
     header: Header | None = None,
-    feature_count: int = 0,
     *,
     is_comment: bool = False,
 ) -> int | None:
-    """Return how many more `cells` there are than the next rows have.
+    """Return how many more `cells` there are than in the next rows of at least `min_width` cells.
 
     One row confirms `expected_offset`. Another offset takes two, because one may be garbled.
     Returns None if the rows keep the delimiter of the current `header` instead of `delimiter`, or
@@ -266,20 +270,19 @@ def _find_offset(
     # Only a row confirms a comment, and a sensor's settings or log lines may precede that row.
     max_record_count = _MAX_LINES_BEFORE_HEADER if is_comment else _MAX_LOOKAHEAD_RECORD_COUNT
     for record in itertools.islice(records.peek_records(), max_record_count):
-        if has_comment_marker(record.text) and (
-            header is None or header.is_comment(record.text, records.delimiter)
-        ):
-            continue
         row_delimiter = _select_delimiter(record.text, [delimiter, records.delimiter])
         row = split_cells(record.text, row_delimiter)
-        # A setting such as `channel,6` cannot hold the label and the features.
-        if len(row) <= feature_count:
+        fits_header = row_delimiter == records.delimiter and len(row) in column_counts
+        # A row such as `#4 bus,1,2` ends a comment's lookahead, but gives no other column count.
+        is_skipped = has_comment_marker(record.text) and not (
+            is_comment and fits_header and header and not header.is_comment(record.text, delimiter)
+        )
+        if is_skipped or len(row) < min_width:
             continue
         # With numbers as names, a list of the columns also has numbers.
         is_name_list = header and header.names[header.label_index] in map(normalize_name, row)
         if not any(map(is_number, row)) or (is_name_list and row_delimiter != delimiter):
             continue
-        fits_header = row_delimiter == records.delimiter and len(row) in column_counts
         if row_delimiter == delimiter:
             offset = 0 if len(row) == named_count else len(cells) - len(row)
             if offset == expected_offset or offset in offsets or (is_comment and fits_header):

@@ -289,7 +289,7 @@ class RowReader:
     def _replace_header(self, text: str, *, is_comment: bool) -> bool:
         """Adopt a header in `text` that has every column in use. Returns whether that is all."""
         line = match_later_header(
-            self._records, text, self.header, len(self._feature_indices), is_comment=is_comment
+            self._records, text, self.header, self.feature_names, is_comment=is_comment
         )
         if not line:
             return False

@@ -254,6 +254,28 @@ def test_comment_withholds_no_row_whose_first_cell_starts_like_a_comment():
     assert text[: stream.tell()].count(row) <= 3
 
 
+def test_settings_do_not_cut_a_first_header_that_starts_with_a_number():
+    text = "-2,-1,1,2,label\nchannel,6\nbandwidth,40\n" + 3 * "5,6,7,8,4\n"
+    assert read_rows(text)[0] == 3 * [({"-2": 5, "-1": 6, "1": 7, "2": 8}, 4, None)]
+
+
+@pytest.mark.parametrize(
+    "later_lines",
+    ["#a,b,label,seq\n" + 3 * "#1,2,3,7\n", "1,2a,b,label\n#gain,1.1\n#offset,0.3\n"],
+)
+def test_comments_give_no_column_count_to_a_later_header(later_lines):
+    rows = 3 * "5,6,4\n"
+    text = f"a,b,label\n{rows}{later_lines}{rows}"
+    assert read_rows(text)[0] == 6 * [({"a": 5, "b": 6}, 4, None)]
+
+
+@pytest.mark.parametrize(("marker", "torn_text"), [("# ", ""), ("", "nan,1,2")])
+def test_a_pipe_ends_under_a_later_header_with_fewer_features(marker, torn_text):
+    text = f"{marker}label,a,b,c\n1,2,3,4\n{torn_text}{marker}label,a\n" + 3000 * "1,2\n"
+    with pytest.raises(ValueError, match="rows"):
+        list(RowReader(PipeInput(text), reads_ahead=False))
+
+
 def mark_ambiguous(name, cause, *values):
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{name}: {cause}")
     return pytest.param(*values, marks=mark, id=name)
@@ -311,6 +333,12 @@ def test_ambiguous_line_affects_no_row(header, line):
             "label,0,1",
             "bootlabel,2,3",
         ),
+        mark_ambiguous(
+            "torn_decimal_header_is_overlooked",
+            "its names are taken for a row's values",
+            "label,a,b",
+            "4,5label,2412.5,2413.5",
+        ),
     ],
 )
 def test_rows_under_an_ambiguous_header_with_other_features_are_skipped(header, line):
@@ -335,6 +363,11 @@ def test_rows_under_an_ambiguous_header_with_other_features_are_skipped(header, 
             "cut_row_hides_commented_header",
             "one row of the old width refutes the comment",
             "# seq,a,b,label\n7,5,\n7,5,6,4\n7,5,6,4\n",
+        ),
+        mark_ambiguous(
+            "wide_settings_hide_header",
+            "two lines of equal width are taken for rows under a torn header",
+            "b,seq,a,label\nconfig,channel,6\nconfig,bandwidth,40\n6,7,5,4\n6,7,5,4\n",
         ),
     ],
 )
