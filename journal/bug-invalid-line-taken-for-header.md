@@ -62,10 +62,19 @@ A fourth test found that two of those rules were too broad, and one too narrow.
 |---|---|---|
 | `narrow_header_prevents_exit` | The rows under a header with fewer features were taken for settings | Short lines are skipped only under a line that names every feature |
 | `comments_confirm_header` | Commented-out rows gave a header their column count | Such a line only ends a comment's lookahead, and only with the current width |
-| `settings_cut_first_header` | Settings under a first header such as `-4,...,4,label` | A row has more than half of the line's cells |
+| `settings_cut_first_header` | Settings under a first header such as `-4,...,4,label` | A line with at most half of the header's cells is no row |
 
-Of that test's 20,000 generated inputs, most with torn lines or settings, 0.3.0 misreads 10,530, the code before all
-these fixes 4,931, and the present code 2,548. 175 are worse than before the fixes. Each round of rules caused new
+A fifth test found four more. Three came from those rules.
+
+| Name | Input | Fix |
+|---|---|---|
+| `short_settings_hide_header` | Settings under a later header with other features, or with a torn first one | The rule of half the cells applies to later headers too |
+| `wide_torn_row_before_first_header` | A torn row that is wider than the first header | Short lines count if no wider one follows |
+| `comment_refutes_commented_header` | `#gain,...` in the old width under a wider commented header | Such a line cuts no cell |
+| `trailing_delimiter_in_torn_header` | A torn header with a trailing delimiter that its rows lack | Its empty last cell does not count |
+
+Of the fourth test's 20,000 generated inputs, most with torn lines or settings, 0.3.0 misreads 10,530, the code before all
+these fixes 4,931, and the present code 1,788. 170 are worse than before the fixes. Each round of rules caused new
 regressions on rarer inputs, so we stopped here.
 
 **Limits.** Twelve kinds of ambiguous line remain, each with a test in `test_headers.py` that is expected

@@ -80,9 +80,7 @@ def find_first_header(
             break
     if header_cells:
         if _VALUE_PREFIX.fullmatch(header_cells[0]) and header_cells[0].strip() not in ("0", "1"):
-            # A torn row adds fewer cells than the header has.
-            min_width = len(header_cells) // 2 + 1
-            offset = _find_offset(records, header_cells, records.delimiter, 0, min_width)
+            offset = _find_offset(records, header_cells, records.delimiter, 0)
             if offset and offset > 0:
                 first_cell, *other_cells = header_cells[offset:]
                 header_cells = [first_cell.lstrip("-+.:0123456789# "), *other_cells]
@@ -115,7 +113,7 @@ def match_later_header(
     # A setting such as `channel,6` is too short for the label and the features.
     min_width = len(features) + 1 if set(features).issubset(line_names) else 0
     offset = _find_offset(
-        records, cells, delimiter, expected_offset, min_width, header, is_comment=is_comment
+        records, cells, delimiter, expected_offset, header, min_width, is_comment=is_comment
     )
     if offset is None or offset < 0 or _has_only_label_suffix(line_names, offset, header):
         return None
@@ -253,10 +251,11 @@ def _find_offset(
     cells: Sequence[str],
     delimiter: str,
     expected_offset: int,
-    min_width: int,
     header: Header | None = None,
+    min_width: int = 0,
     *,
     is_comment: bool = False,
+    skips_short_rows: bool = True,
 ) -> int | None:
     """Return how many more `cells` there are than in the next rows of at least `min_width` cells.
 
@@ -266,16 +265,17 @@ def _find_offset(
     """
     named_count = max(index for index, cell in enumerate(cells) if cell.strip()) + 1
     column_counts = (len(header.names), header.named_column_count) if header else ()
-    offsets = list[int]()
+    offsets, short_row_count = list[int](), 0
     # Only a row confirms a comment, and a sensor's settings or log lines may precede that row.
     max_record_count = _MAX_LINES_BEFORE_HEADER if is_comment else _MAX_LOOKAHEAD_RECORD_COUNT
     for record in itertools.islice(records.peek_records(), max_record_count):
         row_delimiter = _select_delimiter(record.text, [delimiter, records.delimiter])
         row = split_cells(record.text, row_delimiter)
         fits_header = row_delimiter == records.delimiter and len(row) in column_counts
-        # A row such as `#4 bus,1,2` ends a comment's lookahead, but gives no other column count.
+        # A row such as `#4 bus,1,2` may end a comment's lookahead, but cuts none of its cells.
+        may_be_row = is_comment and fits_header and len(cells) <= len(row)
         is_skipped = has_comment_marker(record.text) and not (
-            is_comment and fits_header and header and not header.is_comment(record.text, delimiter)
+            may_be_row and header and not header.is_comment(record.text, delimiter)
         )
         if is_skipped or len(row) < min_width:
             continue
@@ -283,13 +283,23 @@ def _find_offset(
         is_name_list = header and header.names[header.label_index] in map(normalize_name, row)
         if not any(map(is_number, row)) or (is_name_list and row_delimiter != delimiter):
             continue
-        if row_delimiter == delimiter:
-            offset = 0 if len(row) == named_count else len(cells) - len(row)
+        # A torn row adds at most half of `cells`, so `channel,6` is a setting if wider rows follow.
+        if skips_short_rows and not fits_header and 2 * len(row) <= named_count:
+            if (short_row_count := short_row_count + 1) == _MAX_LOOKAHEAD_RECORD_COUNT:
+                break
+        elif row_delimiter == delimiter:
+            # A header may have a trailing delimiter that its rows lack.
+            is_unpadded = header and header.named_column_count == len(row) < len(header.names)
+            width = named_count if is_unpadded or len(row) == named_count else len(cells)
+            offset = width - len(row)
             if offset == expected_offset or offset in offsets or (is_comment and fits_header):
                 return offset
             offsets.append(offset)
         elif fits_header:
             return None
+    if short_row_count and not offsets:
+        arguments = records, cells, delimiter, expected_offset, header, min_width
+        return _find_offset(*arguments, is_comment=is_comment, skips_short_rows=False)
     if is_comment and not offsets:
         return 0 if delimiter == records.delimiter and len(cells) in column_counts else None
     return offsets[0] if len(offsets) == 1 else expected_offset

@@ -276,6 +276,30 @@ def test_a_pipe_ends_under_a_later_header_with_fewer_features(marker, torn_text)
         list(RowReader(PipeInput(text), reads_ahead=False))
 
 
+@pytest.mark.parametrize(
+    ("line", "row", "expected_count"),
+    [("a,x,y,label", "1,2,3,4", 3), ("9.8c,b,a,label", "7,6,5,4", 6)],
+)
+def test_settings_hide_no_header_that_lacks_an_intact_feature_name(line, row, expected_count):
+    text = "a,b,c,label\n" + 3 * "5,6,7,4\n" + f"{line}\nchannel,6\nwidth,40\n" + 3 * f"{row}\n"
+    assert read_rows(text)[0] == expected_count * [({"a": 5, "b": 6, "c": 7}, 4, None)]
+
+
+def test_first_header_may_continue_a_row_that_is_wider_than_it():
+    text = "9,2,3,4,5,6,7a,b,label\n" + 3 * "5,6,4\n"
+    assert read_rows(text)[0] == 3 * [({"a": 5, "b": 6}, 4, None)]
+
+
+def test_comment_of_the_old_width_does_not_cut_a_commented_header():
+    text = "#a,b,label\n5,6,4\n#a,b,label,seq\n#gain,1.1,1.2\n" + 3 * "5,6,4,7\n"
+    assert read_rows(text)[0] == 4 * [({"a": 5, "b": 6}, 4, None)]
+
+
+def test_header_with_a_trailing_delimiter_may_continue_a_row():
+    run = "label,a,b,\n" + 3 * "4,5,6\n"
+    assert read_rows(f"{run}4,5{run}") == (6 * [({"a": 5, "b": 6}, 4, None)], 1)
+
+
 def mark_ambiguous(name, cause, *values):
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{name}: {cause}")
     return pytest.param(*values, marks=mark, id=name)
