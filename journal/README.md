@@ -140,6 +140,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 | [promise-audit](promise-audit.md) | Each promise, and what checks it | |
 | [document-audit](document-audit.md) | Where the documents promised less than the brief, or contradicted each other | |
 | [promise-audit-0.3](promise-audit-0.3.md) | The promises of 0.3.0 on separate machines, and the sharded fault matrix | |
+| [promise-audit-0.3.1](promise-audit-0.3.1.md) | The promises of 0.3.1 under recorded loads, and its last runs | |
 | [compatibility-tests](compatibility-tests.md) | Testing against released versions | |
 | [audit](audit.md) | The node and the SDK against their libraries | |
 | [input-audit](input-audit.md) | Inputs, dependencies and layout | |
