@@ -69,15 +69,19 @@ A fifth test found four more. Three came from those rules.
 | Name | Input | Fix |
 |---|---|---|
 | `short_settings_hide_header` | Settings under a later header with other features, or with a torn first one | The rule of half the cells applies to later headers too |
-| `wide_torn_row_before_first_header` | A torn row that is wider than the first header | Short lines count if no wider one follows |
+| `wide_torn_row_before_first_header` | A torn row that is wider than the first header | Undone, see below |
 | `comment_refutes_commented_header` | `#gain,...` in the old width under a wider commented header | Such a line cuts no cell |
 | `trailing_delimiter_in_torn_header` | A torn header with a trailing delimiter that its rows lack | Its empty last cell does not count |
 
+A sixth test found that the last rule broke an intact later header with one column less, so it now applies only if the same
+header returns. Counting short lines under a first header let 16 settings cut it, unlike in 0.3.0, so that is undone.
+`wide_comment_stalls_pipe` and `trailing_delimiter_shifts_changed_header` stay open.
+
 Of the fourth test's 20,000 generated inputs, most with torn lines or settings, 0.3.0 misreads 10,530, the code before all
-these fixes 4,931, and the present code 1,788. 170 are worse than before the fixes. Each round of rules caused new
+these fixes 4,931, and the present code 1,773. 170 are worse than before the fixes. Each round of rules caused new
 regressions on rarer inputs, so we stopped here.
 
-**Limits.** Twelve kinds of ambiguous line remain, each with a test in `test_headers.py` that is expected
+**Limits.** Fifteen kinds of ambiguous line remain, each with a test in `test_headers.py` that is expected
 to fail and names its cause. Where the choice is between wrong columns and skipped rows, as for a cut
 header, rows are skipped. A first column `10` in place of `0` is read as a torn `1` and `0`.
 `spaced_names_hide_header` could be fixed by allowing spaces if the current names have some, but then a

@@ -288,8 +288,13 @@ def _find_offset(
             if (short_row_count := short_row_count + 1) == _MAX_LOOKAHEAD_RECORD_COUNT:
                 break
         elif row_delimiter == delimiter:
-            # A header may have a trailing delimiter that its rows lack.
-            is_unpadded = header and header.named_column_count == len(row) < len(header.names)
+            # The current header may return with a trailing delimiter that its rows lack.
+            is_unpadded = (
+                header
+                and header.named_column_count == len(row) < len(header.names)
+                and list(map(normalize_name, cells[1 - len(header.names) :])) == header.names[1:]
+                and len(cells) >= len(header.names)
+            )
             width = named_count if is_unpadded or len(row) == named_count else len(cells)
             offset = width - len(row)
             if offset == expected_offset or offset in offsets or (is_comment and fits_header):
@@ -297,7 +302,7 @@ def _find_offset(
             offsets.append(offset)
         elif fits_header:
             return None
-    if short_row_count and not offsets:
+    if header and short_row_count and not offsets:
         arguments = records, cells, delimiter, expected_offset, header, min_width
         return _find_offset(*arguments, is_comment=is_comment, skips_short_rows=False)
     if is_comment and not offsets:

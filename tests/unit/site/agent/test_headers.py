@@ -245,9 +245,23 @@ def test_settings_under_a_later_header_do_not_hide_it(settings, names, delimiter
     assert read_rows(format_run(["time", "label", "a", "b"]) + later_run)[0] == 6 * [EXPECTED_ROW]
 
 
-def test_comment_withholds_no_row_whose_first_cell_starts_like_a_comment():
+STALLS_PIPE = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="wide_comment_stalls_pipe: a row that starts with `#` cannot refute a wider header",
+)
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "# counter offline, rows have no label",
+        pytest.param("# device, label, a, b, in this order", marks=STALLS_PIPE),
+    ],
+)
+def test_comment_withholds_no_row_whose_first_cell_starts_like_a_comment(comment):
     row = "#4 bus,4,5,6\n"
-    text = f"device,label,a,b\n{row}# counter offline, rows have no label\n" + 2000 * row
+    text = f"device,label,a,b\n{row}{comment}\n" + 2000 * row
     stream = PipeInput(text)
     reader = RowReader(stream, ColumnOptions(features=["a", "b"]), reads_ahead=False)
     assert all(isinstance(row, Row) for row in itertools.islice(reader, 2))
@@ -285,6 +299,21 @@ def test_settings_hide_no_header_that_lacks_an_intact_feature_name(line, row, ex
     assert read_rows(text)[0] == expected_count * [({"a": 5, "b": 6, "c": 7}, 4, None)]
 
 
+def test_later_header_may_drop_a_column_if_every_line_has_a_trailing_delimiter():
+    text = "seq,a,label,\n1,5,4,\na,label,\n" + 2 * "5,4,\n"
+    assert read_rows(text, features=["a"]) == (3 * [({"a": 5}, 4, None)], 0)
+
+
+def test_many_settings_do_not_cut_a_first_header_that_starts_with_a_number():
+    text = "-2,-1,1,label\n" + 20 * "gain,6\n" + 3 * "5,6,7,4\n"
+    assert read_rows(text)[0] == 3 * [({"-2": 5, "-1": 6, "1": 7}, 4, None)]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=(AssertionError, ValueError),
+    reason="wide_torn_row_before_first_header: its rows are as short as settings",
+)
 def test_first_header_may_continue_a_row_that_is_wider_than_it():
     text = "9,2,3,4,5,6,7a,b,label\n" + 3 * "5,6,4\n"
     assert read_rows(text)[0] == 3 * [({"a": 5, "b": 6}, 4, None)]
@@ -387,6 +416,11 @@ def test_rows_under_an_ambiguous_header_with_other_features_are_skipped(header, 
             "cut_row_hides_commented_header",
             "one row of the old width refutes the comment",
             "# seq,a,b,label\n7,5,\n7,5,6,4\n7,5,6,4\n",
+        ),
+        mark_ambiguous(
+            "trailing_delimiter_shifts_changed_header",
+            "its empty last cell counts as a column",
+            "1,2a,b,label,seq,\n5,6,4,7\n5,6,4,7\n",
         ),
         mark_ambiguous(
             "wide_settings_hide_header",
