@@ -1,6 +1,7 @@
 # The audit of 0.3.1
 
-All runs were on one machine of 32 cores, which other tests shared. No node code changed after `0652d08`.
+All runs were on one machine of 32 cores, which other tests shared. After `0652d08`, the nodes' code changed
+only for [a failed flush](bug-failed-flush-looks-like-replaced-disk.md).
 
 ## Recorded loads
 
@@ -27,6 +28,7 @@ in that time, uploads stop until it returns. Wrong clocks and delayed links were
 | The 126 reproductions of 0.3.0's bugs | `5d52866` | 125 pass; [`lost_reference_upload`](bug-lost-reference-upload.md) cannot |
 | Fault, commit log, membership and backup tests with etcd 3.5.16 | `da09f27` | 379 passed, and 7 failed as expected |
 | The whole suite on two cores, in 85 minutes | `745ea85` | 2 of 4,743 failed |
+| The whole suite in five parts, each on two cores | `5d52866` | No failure |
 
 Both failures on two cores were bugs that 32 cores had not shown: [a traceback](bug-simulation-prints-traceback.md) and
 [a node that never reloaded its state](bug-shorter-log-blocks-reload.md).

@@ -105,12 +105,15 @@ class Disk:
         self.etcd_directory = self._member_directory.parent
         self._cluster_id = cluster_id
         self._member_file: _MemberFile | None = None
+        # By directory, the content that a write has left in the file although it then failed.
+        self._unflushed_files: dict[Path, _ProgressFile] = {}
         # A starting member cuts off a torn write, so the checksum must not cover one.
         self._may_have_torn_end = False
         self.record = DiskRecord(cluster_id=cluster_id, phase="lost", progress=Progress(""))
 
     def load(self) -> tuple[DiskStatus, str]:
         """Read the disk, and return its status with the reason."""
+        self._unflushed_files.clear()
         create_directory(self.directory / SEGMENT_DIRECTORY)
         record = _try_read_file(self.directory, DiskRecord)
         if record is None:
@@ -151,7 +154,20 @@ class Disk:
 
     def is_unchanged(self) -> bool:
         """Return whether the files are still those that this process last wrote."""
-        return _read_file(self.directory, DiskRecord) == self.record
+        return self._has_content(self.directory, self.record)
+
+    def _has_content(self, directory: Path, saved: _ProgressFile) -> bool:
+        return _read_file(directory, type(saved)) == self._unflushed_files.get(directory, saved)
+
+    def _write_content(self, directory: Path, content: _ProgressFile) -> None:
+        try:
+            _write_file(directory, content)
+        except OSError:
+            # The directory's flush can fail after the rename.
+            if _try_read_file(directory, type(content)) == content:
+                self._unflushed_files[directory] = content
+            raise
+        self._unflushed_files.pop(directory, None)
 
     def is_member_unchanged(self) -> bool:
         """Return whether etcd's directory is the one that was last counted, and not a copy.
@@ -159,7 +175,7 @@ class Disk:
         Only the sentinel's inode is compared, so a `chown` of a running node does not stop it.
         """
         member = self._member_file
-        if member is None or _read_file(self._member_directory, _MemberFile) != member:
+        if member is None or not self._has_content(self._member_directory, member):
             return False
         sentinel = member.sentinel and _read_sentinel(self._member_directory / member.sentinel.name)
         return (
@@ -208,7 +224,7 @@ class Disk:
         return self._wal_directory.is_dir()
 
     def save(self, record: DiskRecord) -> None:
-        _write_file(self.directory, record)
+        self._write_content(self.directory, record)
         self.record = record
 
     def advance(self, record: DiskRecord, *, renew_sentinels: bool = False) -> None:
@@ -225,7 +241,7 @@ class Disk:
             else previous.sentinel,
             wal_position=self._advance_wal_position(),
         )
-        _write_file(self._member_directory, member)
+        self._write_content(self._member_directory, member)
         self._member_file = member
         sentinel = _create_sentinel(self.directory) if renew_sentinels else record.sentinel
         self.save(

@@ -33,6 +33,37 @@ def test_a_restart_finds_the_disk_intact(disk):
         assert load_status(disk.directory) == "intact"
 
 
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EIO])
+@pytest.mark.parametrize("renews_sentinels", [False, True])
+@pytest.mark.parametrize("successful_count", range(4))
+def test_a_flush_that_fails_at_any_step_is_no_replaced_directory(
+    disk, monkeypatch, successful_count, renews_sentinels, error_number
+):
+    flushed_descriptors = []
+
+    def flush_file(descriptor):
+        flushed_descriptors.append(descriptor)
+        if len(flushed_descriptors) > successful_count + renews_sentinels:
+            raise OSError(error_number, "the disk has failed")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", flush_file)
+        for _ in range(2):
+            with pytest.raises(OSError, match="the disk has failed"):
+                disk.advance(disk.record, renew_sentinels=renews_sentinels)
+            assert disk.is_unchanged()
+            assert disk.is_member_unchanged()
+    assert load_status(disk.directory) == "intact"
+    old_content = (disk.directory / "progress").read_bytes()
+    for _ in range(2):
+        disk.advance(disk.record)
+    assert disk.is_unchanged()
+    assert disk.is_member_unchanged()
+    assert load_status(disk.directory) == "intact"
+    (disk.directory / "progress").write_bytes(old_content)
+    assert not disk.is_unchanged()
+
+
 def test_a_file_copy_is_noticed(disk, tmp_path):
     assert load_status(shutil.copytree(disk.directory, tmp_path / "copy")) == "copied"
 
