@@ -75,13 +75,15 @@ A fifth test found four more. Three came from those rules.
 
 A sixth test found that the last rule broke an intact later header with one column less, so it now applies only if the same
 header returns. Counting short lines under a first header let 16 settings cut it, unlike in 0.3.0, so that is undone.
-`wide_comment_stalls_pipe` and `trailing_delimiter_shifts_changed_header` stay open.
+`wide_comment_stalls_pipe` and `trailing_delimiter_shifts_changed_header` stay open. So do three finds of a seventh test, for which no fix was tried:
+`padded_header_after_second_cell`, which can give wrong counts in every version, `padded_torn_header_drops_first_column` and
+`first_header_after_first_cell`.
 
 Of the fourth test's 20,000 generated inputs, most with torn lines or settings, 0.3.0 misreads 10,530, the code before all
 these fixes 4,931, and the present code 1,773. 170 are worse than before the fixes. Each round of rules caused new
 regressions on rarer inputs, so we stopped here.
 
-**Limits.** Fifteen kinds of ambiguous line remain, each with a test in `test_headers.py` that is expected
+**Limits.** Eighteen kinds of ambiguous line remain, each with a test in `test_headers.py` that is expected
 to fail and names its cause. Where the choice is between wrong columns and skipped rows, as for a cut
 header, rows are skipped. A first column `10` in place of `0` is read as a torn `1` and `0`.
 `spaced_names_hide_header` could be fixed by allowing spaces if the current names have some, but then a

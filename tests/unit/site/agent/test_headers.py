@@ -432,3 +432,28 @@ def test_rows_under_an_ambiguous_header_with_other_features_are_skipped(header, 
 def test_rows_under_an_ambiguous_header_with_the_same_features_are_read(later_lines):
     rows, _ = read_rows("a,b,label\n" + 3 * "1,2,3\n" + later_lines)
     assert rows[-1] == ({"a": 5, "b": 6}, 4, None)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        mark_ambiguous(
+            "padded_header_after_second_cell",
+            "the rows' trailing delimiter makes them as wide as the torn line's names",
+            "a,label,\n5,4,\n5,a,label,\n5,4,\n5,4,\n",
+        ),
+        mark_ambiguous(
+            "padded_torn_header_drops_first_column",
+            "the rows' trailing delimiter hides the torn cell",
+            "seq,label,a,\n1,4,5,\n1,4,label,a,\n4,5,\n4,5,\n",
+        ),
+        mark_ambiguous(
+            "first_header_after_first_cell",
+            "`5a` may be a feature's name",
+            "5a,label\n5,4\na,label\n5,4\n5,4\n",
+        ),
+    ],
+)
+def test_every_row_is_read_around_a_header_that_continues_a_first_or_second_cell(text):
+    rows, _ = read_rows(text)
+    assert [(features.get("a"), label) for features, label, _ in rows] == 3 * [(5, 4)]
