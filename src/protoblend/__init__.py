@@ -7,7 +7,7 @@ dependency. Only `aggregate` needs one (Numba).
 import importlib.util
 from typing import TYPE_CHECKING
 
-__version__ = "0.3.1"
+__version__ = "0.4.0"
 
 if TYPE_CHECKING:
     from protoblend.aggregation import aggregate as aggregate
