@@ -13,6 +13,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from os import PathLike, fspath
 from typing import Any, NamedTuple, Self, TextIO
 
+from protoblend.runtime.text import normalize_name as normalize_name
+
 MAX_RECORD_LENGTH = 1 << 20
 DELIMITERS = ",;\t|"
 ENCODING_ADVICE = "save the file as CSV UTF-8"
@@ -177,11 +179,6 @@ def parse_text(column_name: str, text: str) -> str:
     if "\N{REPLACEMENT CHARACTER}" in text:
         raise ValueError(f"{column_name} {text[:40]!r} is not UTF-8; {ENCODING_ADVICE}")
     return unicodedata.normalize("NFC", " ".join(text.split()))
-
-
-def normalize_name(name: str) -> str:
-    """Return a column name without differences of case and spacing."""
-    return " ".join(name.replace("\ufeff", "").split()).casefold()
 
 
 def split_cells(text: str, delimiter: str) -> list[str]:

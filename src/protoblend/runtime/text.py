@@ -11,3 +11,8 @@ def escape_text(value: object) -> str:
     if (text := str(value)).isprintable():
         return text
     return CONTROL_CHARACTER.sub(lambda match: match[0].encode("unicode_escape").decode(), text)
+
+
+def normalize_name(name: str) -> str:
+    """Return a column name without differences of case and spacing."""
+    return " ".join(name.replace("\ufeff", "").split()).casefold()
