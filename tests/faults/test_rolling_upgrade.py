@@ -1,4 +1,4 @@
-"""Every node goes from a release to this version while sites of both keep running."""
+"""Every node goes from 0.3.1 to this version while sites of both keep running."""
 
 import asyncio
 import contextlib
@@ -24,7 +24,8 @@ from tests.support.faults.scenarios import create_matrix
 from tests.support.released import create_released_environment
 
 SEQUENCES = itertools.count()
-RELEASED_VERSIONS = {"0.2.0": Versions(2, 2), "0.3.0": Versions(3, 3)}
+PREVIOUS_RELEASE = "0.3.1"
+RELEASED_VERSIONS = {"0.2.0": Versions(2, 2), PREVIOUS_RELEASE: Versions(4, 4)}
 # Prints a line once the sites run, and ends them at the end of its input.
 RELEASED_DRIVER = """
 import asyncio, pathlib, sys
@@ -80,18 +81,11 @@ async def assert_deltas_are_accepted(cluster, urls):
 
 
 @pytest.mark.parametrize(
-    ("release", "stop", "worker_order"),
-    create_matrix(
-        RELEASED_VERSIONS,
-        ["stop", "kill"],
-        ["first", "last"],
-        quick=["0.2.0-stop-last", "0.3.0-kill-first"],
-    ),
+    ("stop", "worker_order"),
+    create_matrix(["stop", "kill"], ["first", "last"], quick=["stop-last", "kill-first"]),
 )
-async def test_an_upgrade_loses_nothing_and_fails_no_round(
-    tmp_path, seed, release, stop, worker_order
-):
-    directory, environment = tmp_path / "cluster", create_released_environment(release)
+async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop, worker_order):
+    directory, environment = tmp_path / "cluster", create_released_environment(PREVIOUS_RELEASE)
     histories = [directory / "history", tmp_path / "released-history"]
     nodes = plan_cluster([None] * 3, [None]).nodes
     hosts = [f"--host={node.host}:{node.port}" for node in nodes[:3]]
@@ -113,7 +107,8 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(
             ):
                 await load.wait_for_full_round()
                 for name in names:
-                    assert (await admin.get_versions()).current == RELEASED_VERSIONS[release]
+                    versions = await admin.get_versions()
+                    assert versions.current == RELEASED_VERSIONS[PREVIOUS_RELEASE]
                     await load.wait_for_moment("before-close")
                     await (cluster.stop_nodes if stop == "stop" else cluster.kill_nodes)(name)
                     cluster.start_nodes(name)
@@ -138,7 +133,8 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(
 
 
 @pytest.mark.fault_matrix
-async def test_an_upgrade_from_0_1_0_through_0_2_0_fails_no_round(tmp_path, seed):
+async def test_a_cluster_founded_by_0_1_0_upgrades_through_later_releases(tmp_path, seed):
+    """Its log, checkpoints and bundles still hold what the first release wrote."""
     directory = tmp_path / "cluster"
     arguments = "--workers", 1, "--round-interval", MANUAL_ROUND_SECONDS, "--detach"
     run_cli("cluster", "up", directory, *arguments, env=create_released_environment("0.1.0"))
@@ -163,7 +159,8 @@ async def test_an_upgrade_from_0_1_0_through_0_2_0_fails_no_round(tmp_path, seed
             AdminClient(local.cluster, retry_seconds=60) as admin,
             run_load(FaultCluster(local, admin, None, seed)) as load,
         ):
-            await upgrade_nodes(create_released_environment("0.2.0"), RELEASED_VERSIONS["0.2.0"])
+            for release, versions in RELEASED_VERSIONS.items():
+                await upgrade_nodes(create_released_environment(release), versions)
             await upgrade_nodes(None, NEWEST_VERSIONS)
     finally:
         local.stop()
