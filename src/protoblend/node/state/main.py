@@ -15,6 +15,7 @@ from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.membership.disk.reserve import DiskReserve
+from protoblend.node.http.listen_address import resolve_listen_host
 from protoblend.node.ipc.garbage import (
     OLD_INTERVAL_SECONDS,
     YOUNG_INTERVAL_SECONDS,
@@ -40,6 +41,7 @@ def run_node(directory: Path) -> NoReturn:
     """Serve until SIGTERM or SIGINT, then end the process. Raises `ConfigError`."""
     bundle = load_node_bundle(directory)
     configure_logging(bundle.config.node.name, bundle.config.log_level)
+    bundle = resolve_listen_host(bundle)
     configure_process()
     aiofastnet.patch_loop(uvloop.new_event_loop()).run_until_complete(_serve_node(bundle))
     # Whatever was acknowledged is on disk, so nothing is gained by waiting for compute threads.
