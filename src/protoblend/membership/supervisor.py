@@ -67,6 +67,7 @@ class Supervisor:
         # Until then, no node uses the member for the commit log.
         self.is_member_verified = False
         self._witness: WalWitness | None = None
+        self._process: EtcdProcess | None = None
         self._bundle = bundle
         self._comparator = comparator
         self._verdict = Verdict.UNKNOWN
@@ -127,6 +128,11 @@ class Supervisor:
             raise UnavailableError("this node's etcd member is not running, or not verified")
         self._witness = self._witness or WalWitness(self._bundle.data_directory / MEMBER_DIRECTORY)
         await self._witness.record_position(position)
+
+    def kill_member(self) -> None:
+        """The member restarts as after any other signal."""
+        if self._process is not None:
+            self._process.kill()
 
     async def record_cluster_version(self) -> None:
         """After a full outage, no member can be asked before the first one starts."""
@@ -241,6 +247,7 @@ class Supervisor:
         recorder = self._recorder
         start_time = time.monotonic()
         process = EtcdProcess(self._bundle, recorder.disk.etcd_directory, peer_urls, is_new=is_new)
+        self._process = process
         watchdog = asyncio.create_task(self._wait_until_member_hangs())
         comparison = asyncio.create_task(self._wait_until_member_differs())
         divergence = asyncio.create_task(self._wait_until_log_diverges())

@@ -182,6 +182,9 @@ class EtcdProcess:
     def get_exit_status(self) -> int | None:
         return self._process.poll()
 
+    def kill(self) -> None:
+        self._process.kill()
+
     async def stop(self) -> None:
         """SIGTERM lets a leader hand over first. A member without a quorum needs SIGKILL."""
         if _is_disk_full(self._bundle):
