@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.client.status import collect_rotation_status, wait_for_status
+from protoblend.admin.client.status import wait_for_status
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates, node_rotation
 from protoblend.admin.provisioning.bundles import update_cluster
@@ -257,23 +257,18 @@ async def test_a_node_reports_the_unfinished_rotation_of_another(start_cluster, 
         await wait_for_status(admin, lambda item: item.has_unfinished_rotation, "it reports it", 60)
 
 
-async def test_status_finds_an_unfinished_rotation_that_the_nodes_do_not_report(start_cluster):
-    results = []
-    async with AdminClient(start_cluster(1).cluster) as admin:
-        set_node_keys, get_status = admin.set_node_keys, admin.get_status
-
-        async def get_released_status(*arguments):
-            status = await get_status(*arguments)
-            return replace(status, has_unfinished_rotation=False, certificate_expiries={})
-
-        async def set_keys_and_check(node, keys):
-            await set_node_keys(node, keys)
-            results.append((await collect_rotation_status(admin)).has_unfinished_rotation)
-
-        admin.set_node_keys, admin.get_status = set_keys_and_check, get_released_status
-        assert not (await collect_rotation_status(admin)).has_unfinished_rotation
-        await rotate_node_keys(admin, print)
-    assert results == [True, True, False]
+async def test_a_node_reports_the_certificate_expiries_of_another(start_cluster, tmp_path):
+    local = start_cluster(1, 1)
+    operator = update_cluster(
+        copy_directory(local, tmp_path / "operator"), nodes=local.cluster.aggregators
+    )
+    certificate = certificates.load_certificates(local.directory / "worker1/server.pem")[0]
+    async with AdminClient(operator) as admin:
+        status = await wait_for_status(
+            admin, lambda item: item.is_ready("worker1"), "it is ready", 60
+        )
+    expected = certificate.not_valid_after_utc.timestamp()
+    assert status.certificate_expiries["worker1"]["server"] == expected
 
 
 def create_cluster_with_remote_certificate(start_cluster, tmp_path):
@@ -331,36 +326,6 @@ def test_a_renewal_omits_the_server_pair_of_a_stopped_node_with_an_own_certifica
     output = run_cli("certificates", "renew", "--cluster", operator.directory).stdout
     with check_promise():
         assert re.findall(r"Wrote \S+/(\S+)", output) == ["node.pem"]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="status_misses_unfinished_rotation: a node of 0.3.0 reports it only in its key state, "
-    "and a balancer may never choose that node",
-)
-async def test_status_finds_the_rotation_of_a_released_node_through_a_balancer(
-    start_cluster, tmp_path
-):
-    local = start_cluster(1)
-    await interrupt_rotation(local.cluster)
-    nodes = [
-        replace(node, port=allocate_ports(4), public_url=node.url) for node in local.cluster.nodes
-    ]
-    nodes.append(replace(nodes[0], name="node2"))
-    operator = update_cluster(copy_directory(local, tmp_path / "operator"), nodes=nodes)
-    async with AdminClient(operator) as admin:
-        get_status = admin.get_balancer_status
-
-        async def get_released_status(url):
-            status = await get_status(url)
-            return replace(status, has_unfinished_rotation=False, certificate_expiries={})
-
-        await wait_for_status(admin, lambda item: item.has_unfinished_rotation, "it reports it", 60)
-        admin.get_balancer_status = get_released_status
-        status = await collect_rotation_status(admin)
-    with check_promise():
-        assert status.has_unfinished_rotation
 
 
 def test_an_own_certificate_without_the_public_name_blocks_no_rotation(start_cluster, tmp_path):

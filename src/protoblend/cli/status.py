@@ -22,10 +22,10 @@ def show_status(
     ] = False,
 ) -> None:
     """Show the open round and the state of every node."""
-    from protoblend.admin.client.status import collect_rotation_status
+    from protoblend.admin.client.status import collect_status_with_retries
     from protoblend.protocol.health import describe_health
 
-    status = call_cluster(cluster, collect_rotation_status)
+    status = call_cluster(cluster, collect_status_with_retries)
     silent_names = status.silent_aggregators + status.silent_workers
     health = describe_health(status.nodes, silent_names, has_quorum=status.has_quorum)
     if status.has_unfinished_rotation:

@@ -320,6 +320,16 @@ class RecordKeyDisclosure(_RegistryCommand, frozen=True, tag="disclosure/1"):
     operator_names: list[str]
 
 
+class RecordKeys(AdminCommand, frozen=True, tag="keys/1"):
+    """A step of a rotation of the node keys."""
+
+    feature_level: ClassVar[int] = FEATURE_LEVEL_0_4_0
+    # Reserves the start time of the rotation's certificates, which must exceed the recorded one.
+    start_time: int | None = None
+    # The removed nodes that got no keys in a rotation that has reached its last pass.
+    refused_node_names: list[str] = []
+
+
 # Deduplicated by `request_id`.
 AdminChange = (
     ChangeSites
@@ -332,6 +342,7 @@ AdminChange = (
     | RemoveWorker
     | RecordAudit
     | RecordKeyDisclosure
+    | RecordKeys
 )
 OperatorCommand = AdminChange | CloseRound | RemoveVoter
 Command = (

@@ -12,6 +12,7 @@ from typing import Annotated
 import msgspec
 
 from protoblend.commit_log import commands
+from protoblend.commit_log.key_record import KeyRecord, read_refused_names
 from protoblend.commit_log.latest_rounds import LatestRounds
 from protoblend.commit_log.latest_uploads import LatestUpload, LatestUploads
 from protoblend.commit_log.outcomes import OutcomeHistory
@@ -20,7 +21,7 @@ from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal, Registry
 from protoblend.commit_log.revisions import ChangeRevisions
 from protoblend.commit_log.spaces import SpaceDefinitions
 from protoblend.commit_log.voters import Membership
-from protoblend.protocol.admin import Versions
+from protoblend.protocol.admin import KeyEpoch, Versions
 from protoblend.protocol.rounds import (
     MAX_PAYLOAD_AGE_ROUNDS,
     WITHDRAWAL_MARKER_PREFIX,
@@ -95,6 +96,8 @@ class ClusterState(Registry, kw_only=True):
     is_deadline_confirmed: bool = True
     # See `LimitRules`.
     reserved_space_keys: tuple[str, ...] = ()
+    # Level 5. Read it with `get_key_record`.
+    key_record: KeyRecord = KeyRecord()
 
     @property
     def round(self) -> int:
@@ -109,6 +112,12 @@ class ClusterState(Registry, kw_only=True):
     def registry_version(self) -> object:
         """Differs after every command of an operator."""
         return self.admin_request_ids[-1:]
+
+    def get_key_record(self) -> KeyRecord:
+        if self.feature_level >= commands.FEATURE_LEVEL_0_4_0:
+            return self.key_record
+        names = read_refused_names(self.audit_log, self.membership.removed_names)
+        return KeyRecord(KeyEpoch(unrecorded_until=self.open_round.record.closes_at), names)
 
     def is_token_known_to(self, site_id: str, operator_name: str) -> bool:
         # Below level 3, nothing records who was shown a token.
@@ -231,6 +240,8 @@ class ClusterState(Registry, kw_only=True):
             self._upgrade_registry()
         if self.feature_level < commands.FEATURE_LEVEL_0_3_1 <= versions.feature_level:
             self._disclose_keys_to_former_admins()
+        if versions.feature_level >= commands.FEATURE_LEVEL_0_4_0:
+            self.key_record = self.get_key_record()
         level = min(versions.feature_level, commands.FEATURE_LEVEL)
         self.feature_level = max(self.feature_level, level)
         if (
@@ -453,6 +464,10 @@ class ClusterState(Registry, kw_only=True):
                 self._finish_rotation(command.rotated_for)
             case commands.RecordKeyDisclosure():
                 self._disclose_site_keys(command.operator_names)
+            case commands.RecordKeys():
+                if isinstance(record := self.key_record.apply(command), Refusal):
+                    return record
+                self.key_record = record
             case commands.ImportTokens():
                 self._import_tokens(command)
             case commands.DeleteSites():

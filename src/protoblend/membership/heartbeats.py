@@ -45,6 +45,7 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     # The open round's `closes_at`, and the seconds until then by the node's monotonic clock.
     round_countdown: tuple[float, float] | None = None
     has_unfinished_rotation: bool = False
+    certificate_expiries: dict[str, float] = {}
 
 
 @dataclass

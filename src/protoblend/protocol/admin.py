@@ -63,6 +63,8 @@ class NodeSummary(msgspec.Struct, kw_only=True):
     is_etcd_leader: bool = False
     # Why the node cannot store uploads.
     disk_failure: str | None = None
+    # In Unix seconds, for "ca", "node" and "server".
+    certificate_expiries: dict[str, float] = {}
 
 
 class NodeStatus(msgspec.Struct, kw_only=True):
@@ -189,18 +191,43 @@ class NodeKeys(msgspec.Struct, forbid_unknown_fields=True):
     server: KeyPair
 
 
+class CertificateChange(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
+    """New certificates for one node, in PEM. A file whose field is empty stays."""
+
+    node_certificate: str = ""
+    server_certificate: str = ""
+    server_key: str = ""
+    # See config/ca_signatures.py.
+    ca_signature: str = ""
+
+
+class KeyEpoch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Bounds the start times of all certificates that the cluster has issued, in Unix seconds."""
+
+    # The latest that a rotation has reserved, or 0.
+    start_time: Annotated[int, msgspec.Meta(ge=0, le=2**37)] = 0
+    # Until this time, an earlier release or the source of a restore took start times from a clock.
+    # 0 once a rotation has covered those.
+    unrecorded_until: float = 0
+
+
 class NodeKeyState(msgspec.Struct):
     name: str
     # The certificate generation that the node requires of other nodes.
     generation: str | None
     # None until the node has read the commit log.
     feature_level: int | None
-    # The generations that the node's etcd member admits. Absent below feature level 3.
-    admitted_generations: list[str] | None = None
-    # Identifies the key of the node certificate. Absent before release 0.3.1.
-    key_id: str | None = None
+    # The generations that the node's etcd member admits.
+    admitted_generations: list[str]
+    # Identifies the key of the node certificate.
+    key_id: str
     # A directory of the node's keys that it cannot write.
     read_only_directory: str | None = None
+    # The first certificate of each file, in PEM. Empty from release 0.3.1.
+    node_certificate: str = ""
+    server_certificate: str = ""
+    # None until the node has read the commit log, and below feature level 5.
+    epoch: KeyEpoch | None = None
 
 
 class AuditEntry(msgspec.Struct, frozen=True, gc=False):

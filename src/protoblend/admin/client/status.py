@@ -113,28 +113,16 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
         removed_names=best_view.removed_names,
         unix_time=statistics.median_low(unix_times) if unix_times else None,
         has_unfinished_rotation=any(item.has_unfinished_rotation for item in views),
-        certificate_expiries={item.name: item.certificate_expiries for item in views},
+        certificate_expiries={node.name: node.certificate_expiries for node in best_view.nodes}
+        | {item.name: item.certificate_expiries for item in views},
     )
 
 
-async def collect_rotation_status(client: AdminClient) -> ClusterStatus:
-    """Like `collect_status`, but `has_unfinished_rotation` also covers nodes of release 0.3.0.
-
-    It also asks again if no node answers, because they may all be waiting for etcd.
-    """
+async def collect_status_with_retries(client: AdminClient) -> ClusterStatus:
+    """Ask again if no node answers, because they may all be waiting for etcd."""
     for _ in range(_STATUS_ATTEMPT_COUNT):
         if (status := await collect_status(client)).cluster_id is not None:
             break
-
-    async def check_node(node: NodeAddress) -> None:
-        with contextlib.suppress(ProblemError, TimeoutError):
-            state = await asyncio.wait_for(client.get_node_key_state(node), 1.5)
-            if len({state.generation, *(state.admitted_generations or ())}) > 1:
-                status.has_unfinished_rotation = True
-
-    # The status of a release before 0.3.1 has no expiries.
-    nodes = (n for n in client.cluster.nodes if status.certificate_expiries.get(n.name) == {})
-    await asyncio.gather(*map(check_node, nodes))
     return status
 
 

@@ -179,8 +179,6 @@ async def _collect_key_states(
             raise
         if state.name != node.name:
             raise AdminError(f"the address of {node.name} answers as {state.name}")
-        if state.admitted_generations is None:
-            raise AdminError(f"upgrade {node.name}, and then run `protoblend secrets rotate nodes`")
         if state.key_id not in (None, client.expected_key_ids.get(node.name, state.key_id)):
             raise AdminError(
                 f"another rotation has replaced the keys of {node.name}; repeat this one unless "

@@ -131,6 +131,7 @@ def create_node(bundle: NodeBundle, http_client: HttpClient, tls: NodeTls) -> No
     def create_heartbeat() -> Heartbeat:
         heartbeat = readiness.create_heartbeat()
         heartbeat.has_unfinished_rotation = tls.has_unfinished_rotation
+        heartbeat.certificate_expiries = tls.certificate_expiries
         return heartbeat
 
     def is_first_aggregator() -> bool:

@@ -7,7 +7,8 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 from cryptography import x509
 
-from protoblend.commit_log.commands import RecordAudit
+from protoblend.commit_log.commands import RecordAudit, RecordKeys
+from protoblend.commit_log.key_record import format_exclusions
 from protoblend.config.generations import get_generations, read_generations
 from protoblend.config.node import NodeBundle
 from protoblend.config.tls import NodeTls
@@ -15,7 +16,6 @@ from protoblend.node.http.operations import Operation
 from protoblend.node.state.access.issuer import Issuer
 from protoblend.node.state.access.node_keys import validate_keys
 from protoblend.node.state.routes import context
-from protoblend.node.state.views.status import INTERIM_SUFFIX, format_exclusions
 from protoblend.protocol.admin import (
     AuditEntry,
     NewOperator,
@@ -201,13 +201,18 @@ class AccessRoutes:
         for name in removed_names:
             validate_identifier("removed_names", name)
         detail = f"{self._bundle.config.node.name}, certificate {chain[0].serial_number:x}"
-        if get_generations(chain).is_rotating:
-            detail += INTERIM_SUFFIX
-        elif "removed_names" in request.query:
-            detail += format_exclusions(removed_names)
+        is_interim = get_generations(chain).is_rotating
+        # A node of release 0.3.1 reads both endings.
+        detail += " (interim)" if is_interim else format_exclusions(removed_names)
+        audit = context.create_audit_entry(request, "secrets rotate nodes", detail)
+        # The entry precedes the installation, which restarts the etcd member. If that fails, the
+        # node's interim certificate shows it.
         with contextlib.suppress(ProblemError):
-            audit = context.create_audit_entry(request, "secrets rotate nodes", detail)
-            await self._follower.submit(RecordAudit(audit=audit))
+            if is_interim or self._follower.state.feature_level < RecordKeys.feature_level:
+                await self._follower.submit(RecordAudit(audit=audit))
+            else:
+                command = RecordKeys(refused_node_names=removed_names, audit=audit)
+                await self._follower.submit(command)
         try:
             await asyncio.to_thread(install_keys, self._bundle, keys)
         except OSError as error:

@@ -12,12 +12,6 @@ from protoblend.membership.roles import Role
 from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary, RoundSummary
 from protoblend.replication.follower import LogFollower
 
-# Marks the audit entry of keys that a later pass of their rotation replaces. An entry precedes its
-# installation, which may fail. If the last pass fails, the node's interim certificate shows it.
-INTERIM_SUFFIX = " (interim)"
-# In the audit entry of a rotation's last pass, it precedes the removed nodes that got no keys.
-_EXCLUSION_PREFIX = ", without removed nodes "
-
 
 class StatusReader:
     def __init__(
@@ -59,6 +53,7 @@ class StatusReader:
                         is_voter=name in voters,
                         disk_failure=heartbeat.disk_failure if heartbeat else None,
                         is_etcd_leader=heartbeat is not None and heartbeat.is_etcd_leader,
+                        certificate_expiries=heartbeat.certificate_expiries if heartbeat else {},
                     )
                 )
         has_commit_log = self._follower.failure is None
@@ -89,23 +84,8 @@ class StatusReader:
         return [*(other.address for other in self._heartbeats.nodes.values()), self._config.node]
 
 
-def format_exclusions(removed_names: list[str]) -> str:
-    """Return the end of an audit entry's detail. A node's name has no space or bracket."""
-    return f"{_EXCLUSION_PREFIX}[{' '.join(removed_names)}]"
-
-
 def _has_removal_without_rotation(state: ClusterState) -> bool:
-    """A restored cluster keeps the audit log, but has new keys and no removed node."""
-    removed_names = state.membership.removed_names
-    for entry in reversed(state.audit_log) if removed_names else ():
-        if entry.action == "secrets rotate nodes" and not entry.detail.endswith(INTERIM_SUFFIX):
-            # A node whose removal finished after the rotation's start has that rotation's keys.
-            # The entries of release 0.3.0 and its commands have no exclusions.
-            _, prefix, names = entry.detail.partition(_EXCLUSION_PREFIX)
-            return bool(prefix) and not set(removed_names).issubset(names[1:-1].split())
-        if entry.action == "nodes remove" and entry.detail in removed_names:
-            return True
-    return False
+    return not set(state.membership.removed_names) <= set(state.get_key_record().refused_node_names)
 
 
 def list_round_summaries(state: ClusterState) -> list[RoundSummary]:

@@ -4,18 +4,21 @@ import pytest
 
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.key_record import format_exclusions
+from protoblend.commit_log.registry import Refusal
 from protoblend.commit_log.voters import Membership, Voter
-from protoblend.node.state.views.status import _has_removal_without_rotation, format_exclusions
-from protoblend.protocol.admin import NodeAddress
+from protoblend.node.state.views.status import _has_removal_without_rotation
+from protoblend.protocol.admin import KeyEpoch, NodeAddress, Versions
 from protoblend.protocol.rounds import RoundSettings
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
-def rotate_keys(state, exclusions):
-    audit = commands.AuditRecord(
-        2, "admin", "secrets rotate nodes", f"a, certificate 1{exclusions}"
-    )
-    state.apply(commands.RecordAudit(audit=audit))
+def rotate_keys(state, names):
+    detail = "a, certificate 1" + ("" if names is None else format_exclusions(names))
+    audit = commands.AuditRecord(2, "admin", "secrets rotate nodes", detail)
+    if state.feature_level < commands.RecordKeys.feature_level:
+        state.apply(commands.RecordAudit(audit=audit))
+    else:
+        state.apply(commands.RecordKeys(refused_node_names=names or [], audit=audit))
 
 
 def remove_node(state, name):
@@ -28,14 +31,15 @@ def finish_removal(state):
         state.apply(commands.ConfirmBackfill(epoch=state.membership.epoch, disk_id=disk_id))
 
 
-@pytest.fixture
-def state():
+@pytest.fixture(params=[commands.FEATURE_LEVEL_0_3_1, commands.FEATURE_LEVEL_0_4_0])
+def state(request):
     """The removal of node `c` is unfinished."""
     voters = {
         name: Voter(NodeAddress(name=name, host="127.0.0.1", port=1, peer_port=2), name)
         for name in ("a", "b", "c", "cd")
     }
     state = create_initial_state(RoundSettings(), Membership(voters=voters), 0, None)
+    state.feature_level = request.param
     remove_node(state, "c")
     return state
 
@@ -43,13 +47,13 @@ def state():
 @pytest.mark.parametrize("rotation_end", ["never", "before", "after"])
 def test_a_removal_needs_a_rotation_that_starts_after_it_has_finished(state, rotation_end):
     if rotation_end == "before":
-        rotate_keys(state, format_exclusions([]))
+        rotate_keys(state, [])
     finish_removal(state)
     if rotation_end == "after":
-        rotate_keys(state, format_exclusions([]))
+        rotate_keys(state, [])
     assert state.membership.removed_names == ("c",)
     assert _has_removal_without_rotation(state)
-    rotate_keys(state, format_exclusions(["c"]))
+    rotate_keys(state, ["c"])
     assert not _has_removal_without_rotation(state)
 
 
@@ -60,24 +64,23 @@ def test_a_rotation_must_exclude_every_removed_node(state, names, expected):
     finish_removal(state)
     remove_node(state, "cd")
     finish_removal(state)
-    rotate_keys(state, format_exclusions(names))
+    rotate_keys(state, names)
     assert _has_removal_without_rotation(state) == expected
 
 
-def test_a_rotation_of_release_0_3_0_covers_earlier_removals(state):
+@pytest.mark.parametrize(("names", "expected"), [(None, True), ([], True), (["c"], False)])
+def test_an_upgrade_keeps_only_the_removals_that_a_rotation_has_listed(state, names, expected):
+    """An audit entry of release 0.3.0 has no list."""
+    rotate_keys(state, names)
     finish_removal(state)
-    rotate_keys(state, "")
-    assert not _has_removal_without_rotation(state)
+    assert _has_removal_without_rotation(state) == expected
+    state.raise_versions(Versions(commands.FEATURE_LEVEL_0_4_0))
+    state.audit_log.clear()
+    assert _has_removal_without_rotation(state) == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="early_rotation_hides_removal: a rotation of 0.3.0 does not list the skipped nodes",
-)
-def test_a_rotation_of_release_0_3_0_does_not_cover_an_unfinished_removal(state):
-    rotate_keys(state, "")
-    finish_removal(state)
-    assert state.membership.removed_names == ("c",)
-    with check_promise():
-        assert _has_removal_without_rotation(state)
+def test_each_start_time_is_reserved_once(state):
+    state.raise_versions(Versions(commands.FEATURE_LEVEL_0_4_0))
+    outcomes = [state.apply(commands.RecordKeys(start_time=time)) for time in (7, 7, 6, 8)]
+    assert [isinstance(outcome, Refusal) for outcome in outcomes] == [False, True, True, False]
+    assert state.get_key_record().epoch == KeyEpoch(8)
