@@ -21,6 +21,7 @@ from protoblend.protocol.admin import (
 )
 from protoblend.protocol.limits import MAX_INTEGER
 from protoblend.protocol.reports import LabellingVisit
+from protoblend.protocol.room_types import ALL_ROOM_TYPES, NO_ROOM_TYPE
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, NEWEST_ALGORITHM_VERSION, DeltaBase
 from protoblend.protocol.spaces import SpaceDefinition
 
@@ -126,6 +127,8 @@ class NewReceipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: Digest
     space_key: str
     sketch: Annotated[int, msgspec.Meta(ge=0)]
+    # Level 5. Release 0.3.1 skips it.
+    room_type_bucket: Annotated[int, msgspec.Meta(ge=0, lt=ALL_ROOM_TYPES)] = NO_ROOM_TYPE
 
 
 class UnchangedReceipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -197,6 +200,14 @@ class RecordCheckpoint(_Command, frozen=True, tag="checkpoint/1"):
     oldest_index: int
     # Level 3: set if the checkpoint is a delta.
     base: DeltaBase | None = None
+
+
+class PinRetention(_Command, frozen=True, tag="pin/1"):
+    """Create, renew or release a lease during which no round expires."""
+
+    feature_level: ClassVar[int] = FEATURE_LEVEL_0_4_0
+    pin_id: str
+    is_released: bool = False
 
 
 class ChangeSites(AdminCommand, frozen=True, tag="sites/1"):
@@ -278,6 +289,8 @@ class IssueTokens(_RegistryCommand, frozen=True, tag="issue/1"):
     shown_site_ids: list[str] = []
     # Level 4: until `FinishRotation`, those sites count as due for a rotation after this operator.
     rotated_for: str | None = None
+    # Level 5: the uploads that were sent with the replaced tokens are not withdrawn.
+    keeps_uploads: bool = False
 
 
 class FinishRotation(_RegistryCommand, frozen=True, tag="finish-rotation/1"):
@@ -353,6 +366,7 @@ Command = (
     | ShiftDeadline
     | SealRound
     | RecordCheckpoint
+    | PinRetention
     | AdminChange
     | AdmitDisk
     | RemoveVoter

@@ -64,6 +64,7 @@ def create_initial_state(
         # The old cluster may have issued tokens that the snapshot does not know.
         state.min_token_generation = first_round
         state.checkpoint_digests, state.checkpoint_bases = {}, {}
+        state.retention_pins = {}
         state.raise_versions(NEWEST_VERSIONS)
         # The old cluster may also have issued certificates since the snapshot.
         state.key_record = KeyRecord(KeyEpoch(unrecorded_until=now))
@@ -71,6 +72,6 @@ def create_initial_state(
         # round, a withdrawal could not tell that the cluster was restored.
         is_valid = _has_reserved_round(snapshot) and snapshot.first_valid_round < snapshot.round
         if not is_valid or first_round < MIN_RESTORE_ROUND_GAP:
-            state.first_valid_round = first_round
+            state.void_all_blends(first_round)
     state.start_round(first_round, now, now + state.settings.round_interval_seconds)
     return state

@@ -14,11 +14,13 @@ from msgspec.structs import replace
 from protoblend.commit_log import commands
 from protoblend.commit_log.commands import AuditRecord, Operator
 from protoblend.protocol.admin import Cohort
+from protoblend.protocol.room_types import ALL_ROOM_TYPES, NO_ROOM_TYPE
 from protoblend.protocol.tokens import ADMIN_NAME
 
 MAX_AUDIT_ENTRY_COUNT = 20_000
 MAX_COMPRESSED_AUDIT_BYTES = 32 << 20
 MAX_OPERATOR_COUNT = 1000
+TOKEN_HASH_SIZE_BYTES = 8
 # In a set of recipients, this and an operator's name mark a token from an unfinished rotation. No
 # operator's name has a slash.
 _ROTATION_PREFIX = "rotation/"
@@ -48,6 +50,8 @@ class SiteRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cohort_index: int = 0
     # Level 3: the operators that were shown this token.
     recipient_set_index: int = 0
+    # Level 5: that of every tagged upload of the site, or `ALL_ROOM_TYPES` if they differ.
+    room_type_bucket: int = NO_ROOM_TYPE
 
     @property
     def needs_import(self) -> bool:
@@ -74,6 +78,10 @@ class Registry(msgspec.Struct, kw_only=True):
     recipient_sets: list[tuple[str, ...]] = msgspec.field(default_factory=lambda: [()])
     # By operator, also a removed one: how many of the site keys it may have.
     disclosed_key_counts: dict[str, int] = {}
+    # Level 5. The first `TOKEN_HASH_SIZE_BYTES` of each withdrawn token's verifier, concatenated.
+    withdrawn_token_hashes: bytes = b""
+    # False if a token may have been withdrawn below level 5, so that its hash is missing.
+    has_all_token_hashes: bool = False
 
     def get_cohort(self, site_id: str) -> Cohort:
         return self.cohorts[self.sites.get(site_id, _UNKNOWN_SITE).cohort_index]
@@ -137,6 +145,24 @@ class Registry(msgspec.Struct, kw_only=True):
             while size_bytes > MAX_COMPRESSED_AUDIT_BYTES:
                 size_bytes -= len(self.audit_log.pop(0).compressed_detail)
 
+    def _collect_token_hashes(self, command: commands.AdminChange) -> set[bytes]:
+        """Return the hashes of the valid tokens that `command` can withdraw."""
+        holders: Iterable[SiteRecord | Operator] = ()
+        match command:
+            case commands.ChangeSites() | commands.DeleteSites():
+                holders = (self.sites.get(site_id, _UNKNOWN_SITE) for site_id in command.site_ids)
+            case commands.IssueTokens():
+                holders = (self.sites.get(token.site_id, _UNKNOWN_SITE) for token in command.tokens)
+            case commands.ChangeOperators():
+                holders = self.operators.values()
+        return {holder.verifier[:TOKEN_HASH_SIZE_BYTES] for holder in holders if holder.verifier}
+
+    def _record_room_type(self, site_id: str, bucket: int) -> None:
+        site = self.sites[site_id]
+        if bucket != NO_ROOM_TYPE and site.room_type_bucket not in (bucket, ALL_ROOM_TYPES):
+            merged = bucket if site.room_type_bucket == NO_ROOM_TYPE else ALL_ROOM_TYPES
+            self.sites[site_id] = replace(site, room_type_bucket=merged)
+
     def refuse_unknown_sites(self, site_ids: list[str]) -> Refusal | None:
         unknown_id = next((site_id for site_id in site_ids if site_id not in self.sites), None)
         return None if unknown_id is None else Refusal(f"site {unknown_id!r} is not enrolled")
@@ -163,9 +189,13 @@ class Registry(msgspec.Struct, kw_only=True):
         ):
             return CONCURRENT_CHANGE
         for token in command.tokens:
-            cohort_index = self.sites.get(token.site_id, _UNKNOWN_SITE).cohort_index
+            previous = self.sites.get(token.site_id, _UNKNOWN_SITE)
             self.sites[token.site_id] = SiteRecord(
-                token.generation, False, token.verifier, command.key_index, cohort_index
+                token.generation,
+                verifier=token.verifier,
+                key_index=command.key_index,
+                cohort_index=previous.cohort_index,
+                room_type_bucket=previous.room_type_bucket,
             )
         indexes = {cohort: index for index, cohort in enumerate(self.cohorts)}
         for site_id, change in command.cohorts.items():

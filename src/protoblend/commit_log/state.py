@@ -21,7 +21,8 @@ from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal, Registry
 from protoblend.commit_log.revisions import ChangeRevisions
 from protoblend.commit_log.spaces import SpaceDefinitions
 from protoblend.commit_log.voters import Membership
-from protoblend.protocol.admin import KeyEpoch, Versions
+from protoblend.protocol.admin import RETENTION_PIN_SECONDS, KeyEpoch, Versions
+from protoblend.protocol.room_types import ALL_ROOM_TYPES, NO_ROOM_TYPE
 from protoblend.protocol.rounds import (
     MAX_PAYLOAD_AGE_ROUNDS,
     WITHDRAWAL_MARKER_PREFIX,
@@ -96,6 +97,10 @@ class ClusterState(Registry, kw_only=True):
     is_deadline_confirmed: bool = True
     # See `LimitRules`.
     reserved_space_keys: tuple[str, ...] = ()
+    # Level 5. See `RoundRecord.room_type_valid_rounds`.
+    room_type_valid_rounds: dict[int, int] = msgspec.field(default_factory=dict)
+    # By `pin_id`: the `closed_at` of the first close after the last renewal, or None before it.
+    retention_pins: dict[str, float | None] = msgspec.field(default_factory=dict)
     # Level 5. Read it with `get_key_record`.
     key_record: KeyRecord = KeyRecord()
 
@@ -199,6 +204,10 @@ class ClusterState(Registry, kw_only=True):
                     self._confirm_deadline(command.confirmed_at)
             case commands.ShiftDeadline():
                 self._shift_deadline(command)
+            case commands.PinRetention(is_released=True):
+                self.retention_pins.pop(command.pin_id, None)
+            case commands.PinRetention():
+                self.retention_pins[command.pin_id] = None
             case _ if isinstance(command, commands.AdminChange):
                 return self._apply_once(command)
             case commands.DefineSpace():
@@ -242,6 +251,8 @@ class ClusterState(Registry, kw_only=True):
             self._disclose_keys_to_former_admins()
         if versions.feature_level >= commands.FEATURE_LEVEL_0_4_0:
             self.key_record = self.get_key_record()
+        if self.feature_level < commands.FEATURE_LEVEL_0_4_0 <= versions.feature_level:
+            self.has_all_token_hashes |= not (self.sites or self.revision)
         level = min(versions.feature_level, commands.FEATURE_LEVEL)
         self.feature_level = max(self.feature_level, level)
         if (
@@ -321,6 +332,7 @@ class ClusterState(Registry, kw_only=True):
         site_id = self.latest_uploads.intern_site_id(site_id)
         upload = commands.UploadReference(site_id, sequence, receipt.digest, receipt.space_key)
         if (outcome := self.open_round.add_upload(upload, receipt.sketch, 0, rules)) is CREATED:
+            self._record_room_type(site_id, receipt.room_type_bucket)
             key = round_number, sequence
             self.latest_uploads.set_upload(
                 LatestUpload(site_id, upload.digest, upload.space_key, receipt.sketch, *key, *key)
@@ -377,7 +389,7 @@ class ClusterState(Registry, kw_only=True):
         self.latest_rounds.add_round(record.round, receipts.site_ids)
         deleted_ids = (site_id for site_id in record.excluded_sites if site_id not in self.sites)
         self.latest_rounds.remove_sites(deleted_ids)
-        self._apply_retention()
+        self._apply_retention(command.closed_at)
         origin = record.closes_at if command.is_scheduled else command.closed_at
         closes_at = self._get_next_deadline(origin, command.closed_at)
         self.start_round(record.round + 1, command.closed_at, closes_at)
@@ -402,7 +414,14 @@ class ClusterState(Registry, kw_only=True):
         interval = self.settings.round_interval_seconds
         return origin + (math.floor((now - origin) / interval + _MIN_ROUND_FRACTION) + 1) * interval
 
-    def _apply_retention(self) -> None:
+    def _apply_retention(self, closed_at: float) -> None:
+        self.retention_pins = {
+            pin_id: closed_at if started_at is None else started_at
+            for pin_id, started_at in self.retention_pins.items()
+            if started_at is None or abs(closed_at - started_at) < RETENTION_PIN_SECONDS
+        }
+        if self.retention_pins:
+            return
         rounds = list(self.closed_rounds)
         oldest_retained = rounds[-self.settings.upload_retention_rounds :][0]
         self.expire_rounds(oldest_retained, rounds[: -self.settings.receipt_retention_rounds])
@@ -440,8 +459,12 @@ class ClusterState(Registry, kw_only=True):
             return None
         self.admin_request_ids.append(command.request_id)
         del self.admin_request_ids[:-_REMEMBERED_REQUEST_COUNT]
+        token_hashes = self._collect_token_hashes(command)
         refusal = self._apply_change(command)
         if refusal is None:
+            if self.feature_level >= commands.FEATURE_LEVEL_0_4_0:
+                token_hashes -= self._collect_token_hashes(command)
+                self.withdrawn_token_hashes += b"".join(sorted(token_hashes))
             self._audit_change(command.audit)
             if self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
                 self.change_revisions.record_change(command)
@@ -459,7 +482,8 @@ class ClusterState(Registry, kw_only=True):
                 rotated_ids = [t.site_id for t in command.tokens if self.is_shared(t.site_id)]
                 if refusal := self._issue_tokens(command):
                     return refusal
-                self._withdraw_sites(rotated_ids)
+                if not command.keeps_uploads:
+                    self._withdraw_sites(rotated_ids)
             case commands.FinishRotation():
                 self._finish_rotation(command.rotated_for)
             case commands.RecordKeyDisclosure():
@@ -525,6 +549,27 @@ class ClusterState(Registry, kw_only=True):
         )
         if any(has_restored_blends or number >= self.first_valid_round for number in latest_rounds):
             self.first_valid_round = self.round
+        if self.feature_level >= commands.FEATURE_LEVEL_0_4_0:
+            for site_id in site_ids:
+                self._void_room_type_blends(site_id)
+
+    def _void_room_type_blends(self, site_id: str) -> None:
+        """Void the valid blends that have peers of only one room type, and may have this site."""
+        bucket, rounds = self.sites[site_id].room_type_bucket, self.room_type_valid_rounds
+        latest_round, valid_round = (
+            self.latest_rounds.get(site_id, -1),
+            rounds.get(ALL_ROOM_TYPES, 0),
+        )
+        if valid_round < self.first_restored_round:
+            # The old cluster may have had later uploads of the site, with any room type.
+            bucket = ALL_ROOM_TYPES if latest_round < 0 else bucket
+            latest_round = max(latest_round, self.first_restored_round - 1)
+        if bucket != NO_ROOM_TYPE and latest_round >= max(valid_round, rounds.get(bucket, 0)):
+            rounds[bucket] = self.round
+
+    def void_all_blends(self, first_valid_round: int) -> None:
+        self.first_valid_round = first_valid_round
+        self.room_type_valid_rounds = {ALL_ROOM_TYPES: first_valid_round}
 
     def _exclude_from_open_round(self, site_ids: Iterable[str]) -> None:
         """An acknowledged upload stays in the open round, but no other blend will contain it."""
@@ -546,6 +591,8 @@ class ClusterState(Registry, kw_only=True):
             record,
             excluded_sites=tuple(sorted(excluded_ids)),
             first_valid_round=self.first_valid_round or msgspec.UNSET,
+            room_type_valid_rounds=tuple(sorted(self.room_type_valid_rounds.items()))
+            or msgspec.UNSET,
         )
 
     def _remove_worker(self, name: str) -> Refusal | None:

@@ -21,6 +21,9 @@ _Tag = Annotated[str, msgspec.Meta(max_length=MAX_TAG_LENGTH)]
 _OperatorToken = Annotated[str, msgspec.Meta(pattern=OPERATOR_TOKEN_PATTERN)]
 # `enroll` is idempotent, and gives a revoked site a new token. Only `enroll` and `rotate`
 # return tokens.
+# A retention pin ends this long after the first close that follows its last renewal.
+RETENTION_PIN_SECONDS = 900.0
+
 SiteAction = Literal["enroll", "rotate", "revoke", "exclude", "include"]
 
 
@@ -124,6 +127,12 @@ class SiteChange(SiteSelection, omit_defaults=True):
     action: SiteAction = "enroll"
     # By site, for `enroll` and `rotate`. An empty tag keeps the site's earlier one.
     cohorts: dict[str, Cohort] = {}
+    # For `rotate`: do not withdraw the uploads that were sent with the old tokens.
+    keep_uploads: bool = False
+
+    def __post_init__(self) -> None:
+        if self.keep_uploads and self.action != "rotate":
+            raise ValueError(f"keep_uploads needs the action 'rotate', but it is {self.action!r}")
 
 
 class SiteFilter(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):

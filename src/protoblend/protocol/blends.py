@@ -69,6 +69,11 @@ class Blend(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     compact_prototypes: bytes = b""
     # Present if the round has fleet deviations. Most blends leave them out if the tag has this key.
     deviations_key: str = ""
+    # The following are present from algorithm version 5, for uploads with `PEERS_ONLY_TAG` and a
+    # room type. Like `settings_digest`, but only a withdrawal in that room type changes it.
+    room_type_digest: str = ""
+    # Whether a peer may have another room type, so that `room_type_digest` does not cover it.
+    has_other_room_types: bool = False
 
     def __post_init__(self) -> None:
         if (size_bytes := len(self.compact_prototypes)) and (

@@ -10,6 +10,8 @@ from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
+from protoblend.protocol.room_types import ALL_ROOM_TYPES
+
 Strategy = Literal["peer", "fedapa", "fedproto"]
 DIGEST_SIZE_BYTES = 32
 # Any change to the bytes of a blend needs a new version.
@@ -79,6 +81,14 @@ class RoundRecord(msgspec.Struct, frozen=True, kw_only=True):
     excluded_sites: tuple[str, ...] = ()
     # The blends of earlier rounds may contain a site that has been withdrawn. Feature level 3.
     first_valid_round: int | msgspec.UnsetType = msgspec.UNSET
+    # Pairs of a room type's bucket and the same limit, for the blends whose peers all have that
+    # room type. The limit of `ALL_ROOM_TYPES` applies to every bucket. Feature level 5.
+    room_type_valid_rounds: tuple[tuple[int, int], ...] | msgspec.UnsetType = msgspec.UNSET
+
+    def get_first_valid_round(self, room_type_bucket: int) -> int:
+        """Return `first_valid_round` for the blends whose peers are all in `room_type_bucket`."""
+        rounds = dict(self.room_type_valid_rounds or ())
+        return max(rounds.get(room_type_bucket, 0), rounds.get(ALL_ROOM_TYPES, 0))
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):

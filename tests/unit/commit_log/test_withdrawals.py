@@ -3,11 +3,11 @@
 import msgspec
 import pytest
 
-from protoblend.admin.backup.registry_merge import copy_registry, may_lack_withdrawals
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state, reserve_first_round
 from protoblend.commit_log.snapshots import decode_state, encode_state
 from protoblend.protocol.admin import Versions
+from protoblend.protocol.room_types import compute_room_type_bucket
 from tests.unit.commit_log.test_state import (
     create_close,
     create_commit,
@@ -16,6 +16,7 @@ from tests.unit.commit_log.test_state import (
 )
 
 ACTIONS = ["revoke", "exclude", "delete", "rotate"]
+ROOM_TYPES = ["bus", "classroom", "hotel_room", "shop_floor"]
 
 
 def create_fleet(**settings):
@@ -103,10 +104,82 @@ def test_blends_that_a_restore_keeps_are_voided_by_the_next_withdrawal(action):
     assert close_round(state) == ((), 1_800_000_000_001)
 
 
+def commit_upload(state, site_id, room_type):
+    generation, bucket = state.sites[site_id].token_generation, compute_room_type_bucket(room_type)
+    receipt = commands.NewReceipt(site_id, 1, generation, bytes(32), "x/4", 0, bucket)
+    state.apply(commands.CommitReceipts(round=state.round, epoch=0, new=[receipt], unchanged=[]))
+
+
+def list_voided_types(state):
+    """Close the round, and return the room types whose earlier blends its record voids."""
+    number = state.round
+    close_round(state)
+    record = decode_state(encode_state(state)).unsealed_rounds[number].record
+    buckets = {name: compute_room_type_bucket(name) for name in ROOM_TYPES}
+    return [name for name in buckets if record.get_first_valid_round(buckets[name]) == number]
+
+
 @pytest.mark.parametrize("action", ACTIONS)
-def test_restore_finds_a_withdrawal_after_the_backup(action):
-    registry = copy_registry(state := create_fleet())
-    state.apply(create_enrollment("u"))
-    assert not may_lack_withdrawals(registry, state)
+@pytest.mark.parametrize(
+    ("uploaded_types", "expected_types"),
+    [
+        (["bus"], ["bus"]),
+        (["Hotel Room", None, "hotel_room"], ["hotel_room"]),
+        ([None], []),
+        (["bus", "hotel_room"], ROOM_TYPES),
+    ],
+)
+def test_a_withdrawal_voids_every_room_type_that_the_site_has_uploaded(
+    action, uploaded_types, expected_types
+):
+    state = create_fleet()
+    for room_type in uploaded_types:
+        commit_upload(state, "s", room_type)
+        close_round(state)
+    state = decode_state(encode_state(state))
     change_site(state, action)
-    assert may_lack_withdrawals(registry, state)
+    assert list_voided_types(state) == expected_types
+    assert state.first_valid_round == len(uploaded_types) + 1
+
+
+def test_a_withdrawal_in_another_room_type_does_not_cover_a_later_one():
+    state = create_fleet()
+    commit_upload(state, "s", "bus")
+    commit_upload(state, "t", "hotel_room")
+    close_round(state)
+    change_site(state, "revoke", "t")
+    assert list_voided_types(state) == ["hotel_room"]
+    change_site(state, "revoke", "s")
+    assert list_voided_types(state) == ["bus"]
+
+
+@pytest.mark.parametrize("room_type", [None, "bus"])
+def test_after_a_restore_only_a_new_upload_shows_the_room_type(room_type):
+    reserve_first_round(old_state := create_fleet(), 1_800_000_000_000)
+    state = create_initial_state(old_state.settings, old_state.membership, 1.8e9, old_state)
+    if room_type:
+        commit_upload(state, "s", room_type)
+    close_round(state)
+    change_site(state, "revoke")
+    assert list_voided_types(state) == ([room_type] if room_type else ROOM_TYPES)
+
+
+def test_a_rotation_that_keeps_uploads_voids_nothing_until_a_withdrawal():
+    state = create_fleet()
+    commit_upload(state, "s", "bus")
+    close_round(state)
+    commit_upload(state, "s", "bus")
+    token = commands.TokenRecord("s", 2, b"new verifier")
+    state.apply(commands.IssueTokens(key_index=-1, tokens=[token], cohorts={}, keeps_uploads=True))
+    assert close_round(state) == ((), msgspec.UNSET)
+    assert (state.is_token_current("s", 1), state.withdrawn_token_hashes) == (False, b"verifier")
+    change_site(state, "revoke")
+    assert (list_voided_types(state), state.first_valid_round) == (["bus"], 3)
+
+
+def test_level_4_records_nothing_that_its_nodes_would_drop():
+    state = create_fleet()
+    state.feature_level = 4
+    close_round(state, "st")
+    change_site(state, "revoke")
+    assert (state.withdrawn_token_hashes, state.room_type_valid_rounds) == (b"", {})

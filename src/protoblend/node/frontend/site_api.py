@@ -101,7 +101,11 @@ class SiteApi:
         parameters = _parse_query(request)
         try:
             after = inputs.parse_integer("after", parameters.get("after", "0"), minimum=-1)
-            query = messages.GetBlend(after, inputs.parse_wait(parameters.get("wait", "0")))
+            query = messages.GetBlend(
+                after,
+                inputs.parse_wait(parameters.get("wait", "0")),
+                inputs.parse_integer("receipt_round", parameters.get("receipt_round", "0")),
+            )
         except ProblemError as error:
             self._refuse_request(request, site_id, error)
             return

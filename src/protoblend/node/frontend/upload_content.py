@@ -7,8 +7,10 @@ from protoblend.node.http import inputs
 from protoblend.node.ipc import messages
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, decode_delta
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.room_types import compute_room_type_bucket
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import (
+    ROOM_TYPE_TAG,
     compute_digest,
     decode_upload,
     encode_canonical,
@@ -67,4 +69,5 @@ def decode_content(request: Request, expected: messages.ContentRequest) -> messa
     if expected.algorithm_version is None:
         return messages.UploadContent(digest, space_key, payload)
     validate_algorithm_version(upload, expected.algorithm_version)
-    return messages.UploadContent(digest, space_key, payload, compute_sketch(upload))
+    bucket = compute_room_type_bucket(upload.tags.get(ROOM_TYPE_TAG))
+    return messages.UploadContent(digest, space_key, payload, compute_sketch(upload), bucket)

@@ -58,7 +58,7 @@ SITE_OPERATIONS = {
         "Get the blend of the site's latest closed round, or 204 if none is newer than `after`",
         {200: Blend, 204: None},
         token="site",
-        query=("after", "wait"),
+        query=("after", "wait", "receipt_round"),
         headers=(OWNERS_HEADER,),
         errors=(ErrorCode.BLEND_EXPIRED, ErrorCode.OVERLOADED),
     ),

@@ -45,6 +45,7 @@ class UploadContent(msgspec.Struct, array_like=True, gc=False):
     # The canonical form.
     payload: bytes
     sketch: int = 0
+    room_type_bucket: int = 0
 
 
 class GetRound(_Message):
@@ -90,6 +91,8 @@ class GetBlend(_Message):
 
     after: int
     wait_seconds: float
+    # The round of the receipt whose blend the site waits for, or 0 if it names none.
+    receipt_round: int = 0
 
 
 class Refuse(_Message):

@@ -164,7 +164,9 @@ def build_blend_request(site_id: str, after: int, wait_seconds: int) -> Request[
 
     # A node holds a request for up to 30 s more while it computes the blend.
     timeout_seconds = wait_seconds + 45.0
-    path = f"/v1/sites/{site_id}/blend?after={after}&wait={wait_seconds}"
+    # Only a site with a receipt waits. With `after=0` alone, it looks like one without an upload.
+    receipt = "&receipt_round=1" if wait_seconds and not after else ""
+    path = f"/v1/sites/{site_id}/blend?after={after}{receipt}&wait={wait_seconds}"
     kind = "poll" if wait_seconds else "blend"
     return Request(kind, path, timeout_seconds, parse_response, is_long_poll=wait_seconds > 0)
 

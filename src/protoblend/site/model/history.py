@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from protoblend.protocol.blends import Blend
 from protoblend.site.model.arrays import ClassMeans, Floats
 
 # For each round. The retained support halves in 230 rounds, and a class whose support has
@@ -61,6 +62,25 @@ class BlendHistory:
         latest = self.latest._replace(means=convert(self.latest.means))
         retained = self.retained and self.retained._replace(means=convert(self.retained.means))
         return BlendHistory(self.round, self.context, latest, retained, latest.means[:0])
+
+
+def is_history_valid(history: BlendHistory, tags_digest: str, blend: Blend) -> bool:
+    """Return False if a correction may have withdrawn a peer behind the blends of `history`."""
+    digests = blend.settings_digest, blend.room_type_digest or blend.settings_digest
+    # A blend that came before the first upload has a context without the tags.
+    return history.context in (blend.settings_digest, *(tags_digest + item for item in digests))
+
+
+def choose_context(history: BlendHistory | None, tags_digest: str, blend: Blend) -> str:
+    """Return the context of `history` with `blend` added.
+
+    Only while every peer has had the site's room type do other withdrawals leave it valid.
+    """
+    context = tags_digest + blend.room_type_digest
+    has_one_type = blend.room_type_digest and not blend.has_other_room_types
+    if has_one_type and (history is None or history.context == context):
+        return context
+    return tags_digest + blend.settings_digest
 
 
 def decay_support(blend: ClassMeans, round_count: int) -> ClassMeans | None:

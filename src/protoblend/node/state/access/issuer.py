@@ -88,6 +88,7 @@ class Issuer:
                 cohorts=cohorts,
                 shown_site_ids=site_ids if state.feature_level >= 3 else [],
                 rotated_for=rotated_for if has_level else None,
+                keeps_uploads=change.keep_uploads,
                 audit=add_site_changes(audit, records, cohorts) if has_level else audit,
             )
             if request.is_applied(state):

@@ -46,6 +46,7 @@ class _Poll:
         "is_fetch",
         "lost_round",
         "outcome",
+        "receipt_round",
         "round",
         "timer_tick",
     )
@@ -56,6 +57,8 @@ class _Poll:
         self.delivery = delivery
         self.call = call
         self.after = max(query.after, 0)
+        # The round whose blend the site expects. With `after=0`, it may not have uploaded yet.
+        self.receipt_round = query.receipt_round or (self.after and self.after + 1)
         self.deadline = time.monotonic() + min(query.wait_seconds, limit_seconds)
         self.is_fetch = not query.wait_seconds
         # The first round whose blends were still to come on arrival. Their latency is measured.
@@ -200,7 +203,7 @@ class Delivery:
         # Only a restore or a deletion leaves a site that has held a blend without a closed round.
         elif (
             not latest_round
-            and 0 < poll.after < max(state.first_valid_round, state.first_restored_round) - 1
+            and 0 < poll.receipt_round < max(state.first_valid_round, state.first_restored_round)
             and not state.open_round.get_site_receipts(site_id)
         ):
             raise ProblemError(

@@ -10,7 +10,7 @@ import math
 import time
 from collections.abc import Callable
 
-from protoblend.commit_log.commands import NewReceipt, UnchangedReceipt
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_4_0, NewReceipt, UnchangedReceipt
 from protoblend.commit_log.latest_uploads import LatestUpload
 from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome, classify_resend
 from protoblend.commit_log.state import ClusterState
@@ -24,6 +24,7 @@ from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.protocol import limits
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.room_types import NO_ROOM_TYPE
 from protoblend.protocol.rounds import (
     MAX_PAYLOAD_AGE_ROUNDS,
     ROUNDS_PER_DELTA_BASE,
@@ -175,6 +176,7 @@ class Ingest:
         self._follower.require_quorum()
         assert isinstance(call.credential, SiteCredential)
         generation, content = call.credential.generation, query.content
+        has_level = self._follower.state.feature_level >= FEATURE_LEVEL_0_4_0
         receipt = NewReceipt(
             call.site_id,
             query.sequence,
@@ -182,6 +184,7 @@ class Ingest:
             content.digest,
             content.space_key,
             content.sketch,
+            content.room_type_bucket if has_level else NO_ROOM_TYPE,
         )
         reference = (
             create_reference(unconfirmed.payload_round, content.digest) if unconfirmed else None

@@ -5,13 +5,14 @@ import functools
 import msgspec
 from aiohttp import web
 
-from protoblend.commit_log.commands import RecordKeyDisclosure
+from protoblend.commit_log.commands import PinRetention, RecordKeyDisclosure
 from protoblend.commit_log.snapshots import iterate_state_chunks
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.http.operations import MSGPACK_ONLY, Operation
 from protoblend.node.state.access.changes import ChangeCommitter
 from protoblend.node.state.routes import context
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.replication.follower import LogFollower
@@ -84,6 +85,30 @@ class BackupRoutes:
         return context.create_msgpack_response(
             [records[key] for key in message.digests if key in records]
         )
+
+    @Operation(
+        "PUT /v1/admin/retention-pins/{pin_id}",
+        "Create or renew a lease of at least 15 minutes, during which no round expires",
+        {204: None},
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    )
+    async def pin_retention(self, request: web.Request) -> web.Response:
+        return await self._change_pin(request.match_info["pin_id"], is_released=False)
+
+    @Operation(
+        "DELETE /v1/admin/retention-pins/{pin_id}",
+        "Release a lease on retention",
+        {204: None},
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    )
+    async def release_retention(self, request: web.Request) -> web.Response:
+        return await self._change_pin(request.match_info["pin_id"], is_released=True)
+
+    async def _change_pin(self, pin_id: str, *, is_released: bool) -> web.Response:
+        validate_identifier("pin_id", pin_id)
+        self._follower.require_feature_level(PinRetention.feature_level)
+        await self._follower.submit_or_raise(PinRetention(pin_id=pin_id, is_released=is_released))
+        return web.Response(status=204)
 
 
 def _list_new_key_holders(state: ClusterState, caller: str, *, has_own_copy: bool) -> list[str]:

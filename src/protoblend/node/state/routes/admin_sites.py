@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 
 from protoblend.commit_log.commands import (
+    FEATURE_LEVEL_0_4_0,
     AuditRecord,
     ChangeSites,
     DeleteSites,
@@ -80,7 +81,10 @@ class InventoryRoutes:
     )
     async def change_sites(self, request: web.Request) -> web.Response:
         change = await context.read_message(request, SiteChange)
-        audit = self._create_audit_entry(request, change.action, change.site_ids)
+        if change.keep_uploads:
+            self._follower.require_feature_level(FEATURE_LEVEL_0_4_0)
+        action = "rotate --keep-uploads" if change.keep_uploads else change.action
+        audit = self._create_audit_entry(request, action, change.site_ids)
         rotated_for = _parse_rotated_for(request)
 
         def prepare_change(_: ClusterState) -> tuple[ChangeSites, dict[str, str]]:

@@ -41,6 +41,11 @@ PARAMETERS: dict[str, tuple[object, str]] = {
         Annotated[int, Meta(ge=-1, le=limits.MAX_INTEGER)],
         "The version that the site holds. Default: 0.",
     ),
+    "receipt_round": (
+        _Integer,
+        "The round of the site's receipt. If a restore has lost it, the answer is 410 at once.",
+    ),
+    "pin_id": (_Identifier, "Chosen by the caller."),
     "wait": (
         Annotated[float, Meta(ge=0)],
         f"Seconds to hold the request, capped at {limits.MAX_WAIT_SECONDS:g}. Default: 0.",
