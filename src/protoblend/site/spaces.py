@@ -20,7 +20,7 @@ from numpy.typing import ArrayLike, NDArray
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import Upload
-from protoblend.runtime.csv_records import normalize_name
+from protoblend.runtime.text import normalize_name
 from protoblend.site.encoder import (
     Encoder,
     FeatureEncoder,

@@ -7,7 +7,7 @@ at a checkpoint. After a crash, the last blend is applied again. See journal/fla
 import dataclasses
 import hashlib
 from collections.abc import Iterator, Mapping
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -51,6 +51,9 @@ class SiteSettings(msgspec.Struct):
     legacy_space: str | None = None
     # None if the recorded rows have exactly the model's features.
     row_layout: RowLayout | None = None
+    # Whether the agent has checked the first rows of the columns that it chose for a new site.
+    # "none" for a site of the SDK or from before 0.4.0, whose agent only warns about ambiguities.
+    column_check: Literal["none", "pending", "passed"] = "none"
 
 
 class SiteContent:
