@@ -5,13 +5,14 @@ They give liveness, the other nodes' clocks and the guard's evidence, and need n
 
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 import msgspec
 
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.disk.guard import DiskReport
+from protoblend.membership.slow_members import find_confirmed_slow_names
 from protoblend.protocol.admin import NodeAddress, Versions
 from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.tasks import spawn_task
@@ -46,6 +47,9 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     round_countdown: tuple[float, float] | None = None
     has_unfinished_rotation: bool = False
     certificate_expiries: dict[str, float] = {}
+    # An aggregator's flush time, and the members that it finds slow. See `slow_members.py`.
+    flush_seconds: float = 0.0
+    slow_names: list[str] = []
 
 
 @dataclass
@@ -79,6 +83,11 @@ class FailureDetector:
         self.nodes: dict[str, RemoteNode] = {}
         # Set by the round's clock: `closes_at`, and that time on the monotonic clock.
         self.round_deadline: tuple[float, float] | None = None
+        # Set by `LeadershipMonitor`, for this node's heartbeats.
+        self.flush_seconds = 0.0
+        self.own_slow_names: set[str] = set()
+        # The aggregators that a majority found slow when the last heartbeats were sent.
+        self.slow_names: set[str] = set()
         self._own_address = own_address
         self._client = client
         self._create_heartbeat = create_heartbeat
@@ -88,6 +97,7 @@ class FailureDetector:
         aggregators = self._list_aggregators()
         aggregator_names = {address.name for address in aggregators}
         self._discover_nodes(aggregators)
+        self.slow_names = find_confirmed_slow_names(self.get_slow_reports(), len(aggregators))
         for name, node in list(self.nodes.items()):
             silence_seconds = time.monotonic() - max(node.discovered_time, node.response_time)
             if silence_seconds > _FORGET_TIMEOUT_SECONDS and name not in aggregator_names:
@@ -103,14 +113,21 @@ class FailureDetector:
             self.nodes[sender.name].answer_time = time.monotonic()
         heartbeat = self._create_heartbeat()
         heartbeat.live_nodes = self.list_live_nodes()
+        heartbeat.flush_seconds, heartbeat.slow_names = self.flush_seconds, [*self.own_slow_names]
         if deadline := self.round_deadline:
             heartbeat.round_countdown = deadline[0], deadline[1] - time.monotonic()
         return heartbeat
 
     def list_live_nodes(self) -> list[NodeAddress]:
-        """Return aggregators first, and among them the most recently heard."""
+        """Return aggregators first, by the most recently heard, but slow ones last."""
         live_nodes = [node for node in self.nodes.values() if node.is_live]
-        live_nodes.sort(key=lambda node: (node.address.role != "aggregator", -node.response_time))
+        live_nodes.sort(
+            key=lambda node: (
+                node.address.role != "aggregator",
+                node.address.name in self.slow_names,
+                -node.response_time,
+            )
+        )
         return [node.address for node in live_nodes]
 
     def count_live_workers(self) -> int:
@@ -120,6 +137,13 @@ class FailureDetector:
     def get_live_heartbeats(self) -> dict[str, Heartbeat]:
         heartbeats = {name: node.get_live_heartbeat() for name, node in self.nodes.items()}
         return {name: heartbeat for name, heartbeat in heartbeats.items() if heartbeat is not None}
+
+    def get_slow_reports(self) -> dict[str, Collection[str]]:
+        """Return the members that each live aggregator, which may be this node, finds slow."""
+        reports: dict[str, Collection[str]] = {self._own_address.name: self.own_slow_names}
+        reports |= {name: item.slow_names for name, item in self.get_live_heartbeats().items()}
+        names = (address.name for address in self._list_aggregators())
+        return {name: reports[name] for name in names if name in reports}
 
     def get_majority_failure(self, *, counts_own_disk: bool = True) -> str | None:
         """Return why this node cannot store or fetch records through a majority, if it cannot."""

@@ -37,6 +37,8 @@ from protoblend.membership.etcd.monitor import (
 )
 from protoblend.membership.etcd.process import find_etcd_program
 from protoblend.membership.heartbeats import FailureDetector
+from protoblend.membership.leadership import LeadershipMonitor
+from protoblend.membership.slow_members import SAMPLE_INTERVAL_SECONDS
 from protoblend.membership.supervisor import Supervisor
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
@@ -54,6 +56,8 @@ _EMBEDDED_DISK_ID = "embedded"
 _UNVERIFIED_REASON = "waiting for a majority to confirm the data of this node's etcd member"
 _PROGRESS_INTERVAL_SECONDS = 1.0
 _SUPERVISION_INTERVAL_SECONDS = 0.2
+# The other aggregators judge this node by its last two flushes.
+_FLUSH_INTERVAL_SECONDS = 0.5
 _RECONCILE_INTERVAL_SECONDS = 0.5
 _START_RECORD_INTERVAL_SECONDS = 0.1
 _ALARM_INTERVAL_SECONDS = 1.0
@@ -277,6 +281,14 @@ class AggregatorRole(Role):
         )
         self._monitor = MemberMonitor(members, log, checkpointer)
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
+        self._leadership = LeadershipMonitor(
+            address.name,
+            members,
+            heartbeats,
+            self.list_aggregators,
+            self._probe.get_flush_seconds,
+            self._supervisor.kill_member,
+        )
 
     async def start(self) -> list[Loop]:
         self._recorder.etcd_program_version = find_etcd_program(self._bundle).version
@@ -290,11 +302,16 @@ class AggregatorRole(Role):
             ),
             run_periodically(self._monitor.watch_member, 0),
             run_periodically(
+                self._leadership.check_members,
+                SAMPLE_INTERVAL_SECONDS,
+                lambda: not self.is_forked(),
+            ),
+            run_periodically(
                 self._supervisor.record_cluster_version,
                 _VERSION_INTERVAL_SECONDS,
                 self._admission.has_quorum,
             ),
-            run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS),
+            run_periodically(self._probe.probe_disk, _FLUSH_INTERVAL_SECONDS),
             run_periodically(self._allocate_reserve, _RESERVE_INTERVAL_SECONDS),
         ]
 

@@ -93,7 +93,12 @@ class Network:
         """Delay every chunk. A lost one waits for a retransmission, or resets its connection."""
         self._delay_seconds, self._loss_probability = delay_seconds, loss_probability
 
+    def delay_node(self, name, delay_seconds):
+        """Delay every chunk between `name` and another node, in each direction."""
+        self._node_delays_seconds = self._node_delays_seconds | {name: delay_seconds}
+
     def heal_links(self):
+        self._node_delays_seconds = {}
         self._blocked_directions, self._blocked_connections = set(), set()
         self.degrade_links(0.0, 0.0)
         if self._loop:
@@ -171,13 +176,15 @@ class Network:
 
     def draw_delay_seconds(self, direction):
         """Return the delay of one chunk, or None if it resets its connection."""
-        if not self._delay_seconds or direction[0] == direction[1]:
+        node_delays_seconds = (self._node_delays_seconds.get(name, 0.0) for name in direction)
+        delay_seconds = max(self._delay_seconds, *node_delays_seconds)
+        if not delay_seconds or direction[0] == direction[1]:
             return 0.0
         self.affected_chunk_count += 1
         draw = self._random.random()
         if draw < self._loss_probability * _RESETS_PER_LOSS:
             return None
-        return self._delay_seconds + (draw < self._loss_probability) * _RETRANSMISSION_SECONDS
+        return delay_seconds + (draw < self._loss_probability) * _RETRANSMISSION_SECONDS
 
 
 class _Relay(asyncio.Protocol):

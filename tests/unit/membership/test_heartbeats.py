@@ -15,8 +15,8 @@ async def test_only_the_time_since_the_last_answer_decides_liveness(
 ):
     monkeypatch.setattr(heartbeats, "time", clock := Clock())
     own, other = (NodeAddress(name=name, host=name, port=1, peer_port=2) for name in "ab")
-    client = AsyncMock()
-    client.call.side_effect = [Mock(address=other, live_nodes=[]), UnavailableError("refused")]
+    client, heartbeat = AsyncMock(), Mock(address=other, live_nodes=[], slow_names=[])
+    client.call.side_effect = [heartbeat, UnavailableError("refused")]
     detector = heartbeats.FailureDetector(own, client, Mock(), lambda: [own, other])
     for _ in range(2):
         await detector.send_heartbeats()

@@ -18,11 +18,19 @@ class DiskProbe:
         self._failure: str | None = None
         # The monotonic start time of the write in progress.
         self._start_time: float | None = None
+        # The same for its flush, without the delays of the event loop, and the last two durations.
+        self._flush_start_time: float | None = None
+        self._flush_durations_seconds = 0.0, 0.0
 
     def get_failure(self) -> str | None:
         if self._start_time is not None and time.monotonic() - self._start_time > _STALL_SECONDS:
             return f"a write to the data directory has taken over {_STALL_SECONDS:g} s"
         return self._failure
+
+    def get_flush_seconds(self) -> float:
+        """A single slow flush counts only while it lasts."""
+        start_time, now = self._flush_start_time, time.monotonic()
+        return max(min(self._flush_durations_seconds), now - (start_time or now))
 
     async def probe_disk(self) -> None:
         self._start_time = time.monotonic()
@@ -38,9 +46,18 @@ class DiskProbe:
             descriptor = os.open(self._directory / _PROBE_FILE, os.O_WRONLY | os.O_CREAT, 0o600)
             try:
                 os.write(descriptor, b"\0")
-                os.fdatasync(descriptor)
+                self._flush_file(descriptor)
             finally:
                 os.close(descriptor)
         except OSError as error:
             return f"this node cannot write to its data directory: {error.strerror}"
         return None
+
+    def _flush_file(self, descriptor: int) -> None:
+        start_time = self._flush_start_time = time.monotonic()
+        try:
+            os.fdatasync(descriptor)
+        finally:
+            previous_seconds = self._flush_durations_seconds[1]
+            self._flush_durations_seconds = previous_seconds, time.monotonic() - start_time
+            self._flush_start_time = None

@@ -12,6 +12,7 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 
 _STATUS_TIMEOUT_SECONDS = 2.0
+_TRANSFER_TIMEOUT_SECONDS = 2.0
 _DEFRAGMENT_TIMEOUT_SECONDS = 60.0
 
 
@@ -43,6 +44,7 @@ class Learner(NamedTuple):
 class MemberStatus(msgspec.Struct, rename="camel"):
     header: _Header
     leader: int = 0
+    raft_term: int = 0
     is_learner: bool = False
     db_size: int = 0
     db_size_in_use: int = 0
@@ -77,11 +79,23 @@ class EtcdMembers:
 
     async def get_own_status(self, max_age_seconds: float = 0.0) -> MemberStatus:
         if self._status is None or time.monotonic() - self._status_time >= max_age_seconds:
-            self._status = await self._client.call_member(
-                self._own_url, "maintenance/status", {}, MemberStatus, _STATUS_TIMEOUT_SECONDS
-            )
+            self._status = await self.get_status(self._own_address)
             self._status_time = time.monotonic()
         return self._status
+
+    async def get_status(self, address: NodeAddress) -> MemberStatus:
+        """The member answers by itself, without its disk or the other members."""
+        url = address.format_url(address.etcd_client_port)
+        return await self._client.call_member(
+            url, "maintenance/status", {}, MemberStatus, _STATUS_TIMEOUT_SECONDS
+        )
+
+    async def transfer_leadership(self, leader: NodeAddress, successor_id: int) -> None:
+        """Return once the member of `leader` knows that `successor_id` leads."""
+        url, request = leader.format_url(leader.etcd_client_port), {"targetID": successor_id}
+        await self._client.call_member(
+            url, "maintenance/transfer-leadership", request, dict, _TRANSFER_TIMEOUT_SECONDS
+        )
 
     async def get_any_status(self) -> MemberStatus:
         return await self._client.call("maintenance/status", {}, MemberStatus)

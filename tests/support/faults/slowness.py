@@ -1,0 +1,91 @@
+"""Slow links, disks and CPUs as async context managers. Unlike `Injector`, they reach etcd."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from protoblend.admin.processes import list_front_end_pids
+from tests.support.cluster import wait_until
+
+# The most that a delay can rise by at once, without a gap that starts an election.
+_DELAY_STEP_SECONDS = 0.25
+_STEP_INTERVAL_SECONDS = 0.5
+
+
+def list_node_pids(cluster, name):
+    pid = cluster.local.get_pid(name)
+    return [pid, *list_front_end_pids(pid), *filter(None, [cluster.get_etcd_pid(name)])]
+
+
+@contextlib.asynccontextmanager
+async def delay_link(cluster, name, seconds):
+    """The one-way delay rises in steps, as that of a filling queue does."""
+
+    async def raise_delay(delay_seconds=0.0):
+        while delay_seconds < seconds:
+            delay_seconds = min(seconds, delay_seconds + _DELAY_STEP_SECONDS)
+            cluster.network.delay_node(name, delay_seconds)
+            await asyncio.sleep(_STEP_INTERVAL_SECONDS)
+
+    task = asyncio.create_task(raise_delay())
+    try:
+        yield
+        assert cluster.network.affected_chunk_count
+    finally:
+        task.cancel()
+        cluster.network.delay_node(name, 0.0)
+
+
+@contextlib.asynccontextmanager
+async def delay_flushes(cluster, name, seconds):
+    """strace needs the permission to attach to the node. It follows a restarted etcd member."""
+    pids, calls = list_node_pids(cluster, name), "fsync,fdatasync"
+    injection = f"--inject={calls}:delay_enter={round(seconds * 1e6)}"
+    options = "-f", "-qq", f"--output={os.devnull}", f"--trace={calls}", injection
+    tracer = subprocess.Popen(["strace", *options, *(f"--attach={pid}" for pid in pids)])
+
+    def is_attached():
+        assert tracer.poll() is None
+        statuses = (Path(f"/proc/{pid}/status").read_text() for pid in pids)
+        return all(f"TracerPid:\t{tracer.pid}\n" in status for status in statuses)
+
+    try:
+        await wait_until(is_attached)
+        yield
+        assert tracer.poll() is None
+    finally:
+        tracer.terminate()
+        await asyncio.to_thread(tracer.wait)
+
+
+@contextlib.asynccontextmanager
+async def throttle_processes(cluster, name, seconds):
+    """Pause the node for `seconds` at a time, with a fifth of that between, as a CPU quota does."""
+    is_ending = threading.Event()
+
+    def signal_processes(pids, signal_number):
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
+    def run_cycles():
+        while not is_ending.is_set():
+            signal_processes(pids := list_node_pids(cluster, name), signal.SIGSTOP)
+            time.sleep(seconds)
+            signal_processes(pids, signal.SIGCONT)
+            time.sleep(seconds / 5)
+
+    cycles = asyncio.create_task(asyncio.to_thread(run_cycles))
+    try:
+        yield
+    finally:
+        is_ending.set()
+        await cycles
+
+
+SLOWDOWNS = {"link": delay_link, "disk": delay_flushes, "cpu": throttle_processes}
