@@ -26,6 +26,8 @@ class ReceiptArchive:
         # From the least to the most recently used, with their sizes in bytes.
         self._manifests: dict[int, tuple[asyncio.Task[Manifest], int]] = {}
         self._size_bytes = 0
+        # The open round at the last removal of expired manifests.
+        self._pruned_round = 0
 
     async def get_receipts(self, round_number: int) -> RoundReceipts | Manifest:
         """`round_number` must not be above the open round. Raises `ProblemError`."""
@@ -44,6 +46,7 @@ class ReceiptArchive:
         state = self._follower.state
         if (closed_round := state.get_stored_round(round_number)) is None:
             raise self._create_expired_error(round_number)
+        self._remove_expired_manifests()
         task = self._remove_manifest(round_number)
         if task is None or (task.done() and task.exception()):
             if (digest := closed_round.manifest_digest) is None:
@@ -69,6 +72,13 @@ class ReceiptArchive:
             f"the receipts of round {round_number} are no longer retained",
             open_round=self._follower.state.round,
         )
+
+    def _remove_expired_manifests(self) -> None:
+        if (state := self._follower.state).round != self._pruned_round:
+            self._pruned_round = state.round
+            for round_number in list(self._manifests):
+                if state.get_stored_round(round_number) is None:
+                    self._remove_manifest(round_number)
 
     def _remove_manifest(self, round_number: int) -> asyncio.Task[Manifest] | None:
         task, size_bytes = self._manifests.pop(round_number, (None, 0))
