@@ -20,9 +20,9 @@ _HEALTH_TIMEOUT_SECONDS = 10.0
 _SETTLE_SECONDS = 5.0
 # An upload that is retried so near to the close may miss its round.
 _CLOSE_MARGIN_SECONDS = 10.0
-_OPENING_SECONDS = 3.0
-# If less than `_OPENING_SECONDS` precede the margin, a restart waits this many rounds for them.
-_NARROW_WINDOW_ROUND_COUNT = 3
+# A health check could outlast a close that is this near, and so miss the next round's opening.
+_OPENING_LEAD_SECONDS = 1.5
+_OPENING_POLL_INTERVAL_SECONDS = 0.01
 _POLL_INTERVAL_SECONDS = 0.25
 
 
@@ -62,24 +62,25 @@ async def restart_nodes(
 
 
 async def _wait_for_early_round(client: AdminClient) -> None:
-    """Return while the close is far, or a round that is too short for that has just opened."""
-    interval_seconds = (await client.get_settings()).round_interval_seconds
-    start_time = time.monotonic()
+    """Return while the close is far, or else at the moment at which a round opens."""
+    deadline, closing_round = time.monotonic() + READY_TIMEOUT_SECONDS, None
     while True:
-        seconds = (await client.get_current_round()).seconds_until_close
-        elapsed_seconds, margin_seconds = time.monotonic() - start_time, _CLOSE_MARGIN_SECONDS
-        has_missed_window = elapsed_seconds > _NARROW_WINDOW_ROUND_COUNT * interval_seconds
-        if interval_seconds <= margin_seconds or has_missed_window:
-            margin_seconds = min(margin_seconds, interval_seconds - _OPENING_SECONDS)
-        if seconds >= margin_seconds:
+        current = await client.get_current_round()
+        seconds = current.seconds_until_close
+        if seconds >= _CLOSE_MARGIN_SECONDS or closing_round not in (None, current.round):
             return
-        if elapsed_seconds > READY_TIMEOUT_SECONDS:
+        if time.monotonic() > deadline:
             raise AdminError(
-                f"timed out after {READY_TIMEOUT_SECONDS:g} s waiting until the open round has "
-                f"{margin_seconds:g} s left; no further node restarts"
+                f"timed out after {READY_TIMEOUT_SECONDS:g} s waiting for round {current.round} "
+                "to close; no further node restarts"
             )
-        delay_seconds = min(1, (interval_seconds - margin_seconds) / 3)
-        await _wait_until_healthy(client, seconds + delay_seconds, _HEALTH_TIMEOUT_SECONDS)
+        if seconds > 2 * _OPENING_LEAD_SECONDS:
+            await _wait_until_healthy(
+                client, seconds - _OPENING_LEAD_SECONDS, _HEALTH_TIMEOUT_SECONDS
+            )
+        else:
+            closing_round = current.round
+            await asyncio.sleep(max(seconds, _OPENING_POLL_INTERVAL_SECONDS))
 
 
 async def _wait_until_healthy(

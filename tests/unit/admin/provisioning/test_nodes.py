@@ -11,7 +11,6 @@ from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.config.cluster import load_cluster
 from protoblend.config.node import load_node_bundle
 from protoblend.protocol.admin import NodeKeyState
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.fixture
@@ -53,7 +52,6 @@ async def test_a_restart_reads_the_close_again_after_a_longer_wait(cluster, monk
     # The first wait for a close ends late, because a node was unready meanwhile.
     remaining_seconds = [15, 7, 9]
     client = AsyncMock(cluster=cluster)
-    client.get_settings.return_value.round_interval_seconds = 16
     client.get_current_round.side_effect = lambda: Mock(seconds_until_close=remaining_seconds.pop())
     monkeypatch.setattr(restart, "collect_status", AsyncMock(return_value=Mock(nodes=[])))
     monkeypatch.setattr(restart, "_wait_until_healthy", AsyncMock())
@@ -64,25 +62,32 @@ async def test_a_restart_reads_the_close_again_after_a_longer_wait(cluster, monk
 
 
 async def simulate_round_wait(monkeypatch, interval_seconds, offset_seconds):
-    """Return the seconds that a restart waits, and those then left. A wait ends 0.3 s late."""
+    """Return the seconds that a restart waits, and those then left.
+
+    A health check ends 0.3 s late, and the open round takes 0.02 s to read.
+    """
     clock, client = Mock(return_value=offset_seconds), AsyncMock()
 
-    def get_remaining_seconds():
-        return interval_seconds - clock() % interval_seconds
+    async def advance_clock(seconds):
+        clock.return_value += seconds
 
-    async def advance_clock(client, stable_seconds, timeout_seconds):
-        clock.return_value += stable_seconds + 0.3
+    async def get_current_round():
+        await advance_clock(0.02)
+        number, age_seconds = divmod(clock(), interval_seconds)
+        return Mock(round=number, seconds_until_close=interval_seconds - age_seconds)
 
-    client.get_settings.return_value.round_interval_seconds = interval_seconds
-    client.get_current_round.side_effect = lambda: Mock(seconds_until_close=get_remaining_seconds())
+    client.get_current_round = get_current_round
     monkeypatch.setattr(restart, "time", SimpleNamespace(monotonic=clock))
-    monkeypatch.setattr(restart, "_wait_until_healthy", advance_clock)
+    monkeypatch.setattr(restart, "asyncio", SimpleNamespace(sleep=advance_clock))
+    monkeypatch.setattr(
+        restart, "_wait_until_healthy", lambda client, seconds, _: advance_clock(seconds + 0.3)
+    )
     await restart._wait_for_early_round(client)
-    return clock() - offset_seconds, get_remaining_seconds()
+    return clock() - offset_seconds, interval_seconds - clock() % interval_seconds
 
 
-@pytest.mark.parametrize("offset_seconds", [0, 1.5, 2.5, 9])
-@pytest.mark.parametrize("interval_seconds", [11, 12, 13, 600])
+@pytest.mark.parametrize("offset_seconds", [0, 1.5, 2.5, 5, 9])
+@pytest.mark.parametrize("interval_seconds", [10.1, 11, 12, 13, 600])
 async def test_a_restart_avoids_a_rounds_last_10_seconds(
     monkeypatch, interval_seconds, offset_seconds
 ):
@@ -90,24 +95,13 @@ async def test_a_restart_avoids_a_rounds_last_10_seconds(
     assert remaining_seconds >= 10
 
 
-@pytest.mark.parametrize(("interval_seconds", "round_count"), [(6, 1), (10, 1), (10.1, 4)])
-async def test_a_restart_uses_the_first_3_seconds_of_a_round_that_is_too_short(
-    monkeypatch, interval_seconds, round_count
+@pytest.mark.parametrize("interval_seconds", [2, 6, 10, 10.001])
+async def test_a_restart_uses_the_opening_of_a_round_that_is_too_short(
+    monkeypatch, interval_seconds
 ):
     elapsed_seconds, remaining_seconds = await simulate_round_wait(monkeypatch, interval_seconds, 5)
-    assert elapsed_seconds < round_count * interval_seconds
-    assert remaining_seconds >= interval_seconds - 3
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="short_round_shrinks_restart_margin: a health check outlasts the time before the margin",
-)
-async def test_a_restart_avoids_the_last_10_seconds_of_a_slightly_longer_round(monkeypatch):
-    _, remaining_seconds = await simulate_round_wait(monkeypatch, 10.1, 5)
-    with check_promise():
-        assert remaining_seconds >= 10
+    assert elapsed_seconds < interval_seconds
+    assert remaining_seconds >= interval_seconds - 0.1
 
 
 async def test_a_removal_keeps_a_node_that_was_added_meanwhile(cluster, monkeypatch):
