@@ -120,6 +120,7 @@ class MockCluster:
         self.algorithm_version = 1
         self.expected_blend_seconds = 0.0
         self.extra_round_headers = {}
+        self._previous_close_time = None
         self._closed = asyncio.Event()
 
     async def __aenter__(self):
@@ -148,6 +149,7 @@ class MockCluster:
 
     def close_round(self):
         self.round += 1
+        self._previous_close_time = time.monotonic()
         self.close_time = time.monotonic() + 600
         self._closed.set()
         self._closed = asyncio.Event()
@@ -170,6 +172,7 @@ class MockCluster:
             current,
             algorithm_version=self.algorithm_version,
             expected_blend_seconds=self.expected_blend_seconds,
+            seconds_since_close=time.monotonic() - (self._previous_close_time or time.monotonic()),
         )
         owners = ", ".join(node.url for node in self.owners)
         headers = {OWNERS_HEADER: owners} | self.extra_round_headers

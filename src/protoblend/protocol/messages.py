@@ -26,6 +26,8 @@ class CurrentRound(msgspec.Struct, frozen=True):
     algorithm_version: int = 1
     # How long the node took for the blends of the previous close.
     expected_blend_seconds: float = 0.0
+    # Since the previous round closed, which an operator can do early. Zero if unknown.
+    seconds_since_close: float = 0.0
 
 
 class Receipt(msgspec.Struct, frozen=True):

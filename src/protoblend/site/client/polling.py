@@ -79,6 +79,8 @@ class BlendPoll:
         self._close_time = 0.0
         # Of the latest answer before the close. An operator may have closed the round since.
         self._answer_time = 0.0
+        # Whether a second node has left a check unanswered, which a large fleet does not explain.
+        self._has_silent_standby = False
         self._standby_lead_seconds = random.uniform(0.05, 1) * MAX_STANDBY_IDLE_SECONDS
         usual_seconds = latency.get_seconds()
         self._usual_seconds = math.inf if usual_seconds is None else usual_seconds
@@ -122,16 +124,15 @@ class BlendPoll:
         return wait_seconds
 
     def _get_early_close_timeout(self) -> float:
-        """Return the seconds until a hedge is due if the round closed just after the latest answer.
-
-        A large fleet keeps the time that it needs after a scheduled close.
-        """
+        """Return the seconds until a hedge is due if the round closed at the latest answer."""
         earliest_close_time = max(self._answer_time, self._close_time - MAX_POLL_SECONDS)
-        deadline = max(
-            earliest_close_time + COMPUTE_LIMIT_SECONDS,
-            self._close_time + 2 * self._schedule.expected_blend_seconds,
-        )
-        return max(0, deadline - time.monotonic())
+        return max(0, earliest_close_time + COMPUTE_LIMIT_SECONDS - time.monotonic())
+
+    def _get_expected_blend_timeout(self) -> float:
+        """Return the seconds for which a large fleet explains the silence of the polled node."""
+        if self._has_silent_standby:
+            return 0
+        return self._get_seconds_until_close() + 2 * self._schedule.expected_blend_seconds
 
     async def _wait_for_hedge(self, wait_seconds: int, polled_urls: Sequence[str]) -> None:
         start_time = time.monotonic()
@@ -186,7 +187,9 @@ class BlendPoll:
             return time.monotonic() - max(start_time, self._close_time)
 
         def get_remaining_seconds() -> float:
-            return self._get_early_close_timeout() if may_have_closed_early else math.inf
+            if not may_have_closed_early:
+                return math.inf
+            return max(self._get_early_close_timeout(), self._get_expected_blend_timeout())
 
         # A later poll follows a failure, such as a full restart, after which hedges are expensive.
         may_have_closed_early = start_time < self._close_time
@@ -201,8 +204,8 @@ class BlendPoll:
             watch_seconds = min(
                 round(wait_seconds * random.uniform(MIN_WATCH_FRACTION, 1)),
                 max(0, math.ceil(end_seconds - get_silence_seconds())),
-                # Only a watch that can be held shows that the node computes.
-                max(1, get_remaining_seconds()),
+                # The answer dates the close. Only a held watch shows that the node computes.
+                max(1, self._get_early_close_timeout()) if may_have_closed_early else math.inf,
             )
             watch = Watch(polled_urls[-1], math.ceil(watch_seconds))
             if not await self._check_polled_nodes(url, polled_urls, watch):
@@ -270,6 +273,7 @@ class BlendPoll:
                 current = await self._schedule.probe_current_round(url, watch)
         except TimeoutError:
             self._ranking.record_failure(url)
+            self._has_silent_standby = True
             return True
         finally:
             timer.cancel()
@@ -279,4 +283,7 @@ class BlendPoll:
             # Nothing is late while the round is open, as during a leader election.
             self._answer_time = time.monotonic()
             self._close_time = self._answer_time + current.seconds_until_close
+        elif current.round == self._round + 1:
+            close_time = max(self._answer_time, time.monotonic() - current.seconds_since_close)
+            self._close_time = min(self._close_time, close_time)
         return any(url in polled_urls for url in self._ranking.owner_urls)

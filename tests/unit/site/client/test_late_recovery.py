@@ -104,18 +104,8 @@ def time_scale(monkeypatch):
         (1, 40, 0, 0),
         (2, 40, 32, 0),
         (2, 60, 24, 0),
-        pytest.param(
-            2,
-            40,
-            0,
-            20,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=BrokenPromiseError,
-                reason="early_close_in_last_poll: where blends are slow, a site counts its limits "
-                "from the scheduled close",
-            ),
-        ),
+        (2, 40, 0, 20),
+        (1, 40, 0, 20),
     ],
 )
 async def test_silent_nodes_are_left_in_time_after_a_slightly_early_close(
@@ -128,11 +118,22 @@ async def test_silent_nodes_are_left_in_time_after_a_slightly_early_close(
     for node in cluster.nodes[:silent_count]:
         node.fault = never_answer
     cluster.close_round()
-    with check_promise(TimeoutError):
-        async with asyncio.timeout(60 * time_scale):
-            await asyncio.sleep(idle_seconds * time_scale)
-            blend = await client.wait_for_blend()
-    assert blend.round == 1
+    async with asyncio.timeout(60 * time_scale):
+        await asyncio.sleep(idle_seconds * time_scale)
+        assert (await client.wait_for_blend()).round == 1
+
+
+async def test_a_held_watch_counts_from_an_early_close(cluster, client, uploads, time_scale):
+    """Only this site cannot reach its owner, which the standby sees computing."""
+    cluster.expected_blend_seconds = 20 * time_scale
+    cluster.computing_nodes = cluster.nodes[:1]
+    await client.send_upload(uploads[0])
+    cluster.close_time = time.monotonic() + 40 * time_scale
+    await client.schedule.probe_current_round(cluster.urls[1])
+    cluster.nodes[0].fault = never_answer
+    cluster.close_round()
+    async with asyncio.timeout(60 * time_scale):
+        assert (await client.wait_for_blend()).round == 1
 
 
 @pytest.mark.parametrize("is_watch_held", [True, False])
