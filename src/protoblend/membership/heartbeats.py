@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 
@@ -50,6 +51,13 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     # An aggregator's flush time, and the members that it finds slow. See `slow_members.py`.
     flush_seconds: float = 0.0
     slow_names: list[str] = []
+
+
+class RoundCountdown(NamedTuple):
+    """When an aggregator's timer expires, by this node's monotonic clock and by its wall clock."""
+
+    expiry_time: float
+    unix_expiry_time: float
 
 
 @dataclass
@@ -114,8 +122,7 @@ class FailureDetector:
         heartbeat = self._create_heartbeat()
         heartbeat.live_nodes = self.list_live_nodes()
         heartbeat.flush_seconds, heartbeat.slow_names = self.flush_seconds, [*self.own_slow_names]
-        if deadline := self.round_deadline:
-            heartbeat.round_countdown = deadline[0], deadline[1] - time.monotonic()
+        heartbeat.round_countdown = self._get_own_countdown(time.monotonic())
         return heartbeat
 
     def list_live_nodes(self) -> list[NodeAddress]:
@@ -199,16 +206,32 @@ class FailureDetector:
         latest_clocks = sorted(clocks, reverse=True)[: get_majority_size(len(aggregators))]
         return min(latest_clocks, default=time.time())
 
-    def find_round_deadline(self, closes_at: float) -> float | None:
-        """Return the earliest monotonic time that a live node has measured for `closes_at`."""
-        deadlines = [
-            node.request_time + countdown[1]
-            for node in self.nodes.values()
-            if (heartbeat := node.get_live_heartbeat())
-            and (countdown := heartbeat.round_countdown)
-            and countdown[0] == closes_at
-        ]
-        return min(deadlines, default=None)
+    def get_majority_size(self) -> int:
+        return get_majority_size(len(self._list_aggregators()))
+
+    def list_round_countdowns(self, closes_at: float) -> list[RoundCountdown | None]:
+        """Return each live aggregator's countdown to `closes_at`, or None if it has none yet."""
+        countdowns = []
+        for address in self._list_aggregators():
+            node = self.nodes.get(address.name)
+            if address.name == self._own_address.name:
+                unix_time, read_time = time.time(), time.monotonic()
+                timer = self._get_own_countdown(read_time)
+            elif node is not None and (heartbeat := node.get_live_heartbeat()):
+                read_time = (node.request_time + node.response_time) / 2
+                unix_time, timer = heartbeat.unix_time, heartbeat.round_countdown
+            else:
+                continue
+            is_set = timer is not None and timer[0] == closes_at
+            countdowns.append(
+                RoundCountdown(read_time + timer[1], unix_time + timer[1])
+                if timer and is_set
+                else None
+            )
+        return countdowns
+
+    def _get_own_countdown(self, now: float) -> tuple[float, float] | None:
+        return self.round_deadline and (self.round_deadline[0], self.round_deadline[1] - now)
 
     def _discover_nodes(self, addresses: Iterable[NodeAddress]) -> None:
         for address in addresses:

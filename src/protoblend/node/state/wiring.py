@@ -26,7 +26,7 @@ from protoblend.node.state.ingest.uploads import Ingest
 from protoblend.node.state.lifecycle import SiteLifecycle
 from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.readiness import KernelCheck, Readiness
-from protoblend.node.state.rounds.clock import RoundClock
+from protoblend.node.state.rounds.clock import ROUND_TIMER_FILE, RoundClock, RoundTimer
 from protoblend.node.state.rounds.inputs import RoundInputs
 from protoblend.node.state.rounds.owners import Owners
 from protoblend.node.state.rounds.pool import ComputePool
@@ -252,7 +252,10 @@ def _create_rounds(
     create_heartbeat: Callable[[], Heartbeat],
 ) -> Rounds:
     name, follower = bundle.config.node.name, replication.follower
-    clock = RoundClock(follower, replication.heartbeats)
+    timer_file = CacheFile(bundle.data_directory / ROUND_TIMER_FILE, RoundTimer)
+    clock = RoundClock(
+        follower, replication.heartbeats, timer_file.read_content(), timer_file.start_write
+    )
     owners = Owners(replication.heartbeats, create_heartbeat)
     kernel_check = KernelCheck()
     thread_count = bundle.config.compute_thread_count or get_cpu_count()

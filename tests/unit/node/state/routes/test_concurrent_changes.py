@@ -73,7 +73,12 @@ class AdminApi:
             current=commands.NEWEST_VERSIONS, is_algorithm_pinned=False, nodes={}
         )
         upgrader = SimpleNamespace(get_versions=lambda: asyncio.sleep(0, versions))
-        clock = RoundClock(follower, SimpleNamespace(get_cluster_time=lambda **_: 0.0))
+        heartbeats = SimpleNamespace(
+            get_cluster_time=lambda **_: 0.0,
+            get_majority_size=lambda: 1,
+            list_round_countdowns=lambda _: [None],
+        )
+        clock = RoundClock(follower, heartbeats)
         routes = Router(authenticator, follower).create_routes(
             ClusterRoutes(follower, self, upgrader, issuer.committer),
             AccessRoutes(None, None, None, follower, issuer, checkpointer),
