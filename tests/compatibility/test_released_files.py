@@ -144,7 +144,7 @@ def test_encoder_opens(directory, version):
     features = released_files.generate_features([0, 3], seed=0)
     weights = np.random.default_rng(0).normal(size=(FEATURE_COUNT, 8))
     # From 0.3.0 on, a new encoder's space ends with the digest of its weights.
-    assert encoder.space == "projection" + ("-1208aab9974f06ae" if version == "0.3.0" else "")
+    assert encoder.space == "projection" + ("-1208aab9974f06ae" if version >= "0.3.0" else "")
     np.testing.assert_allclose(encoder.encode(features), features @ weights + 1, atol=1e-3)
 
 

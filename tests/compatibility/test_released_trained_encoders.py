@@ -26,7 +26,8 @@ model.save(sys.argv[1])
 """
 
 
-@pytest.mark.parametrize("version", RELEASED_COMMITS)
+# Later releases train no encoder.
+@pytest.mark.parametrize("version", [version for version in RELEASED_COMMITS if version <= "0.3.0"])
 def test_trained_model_returns_to_the_encoder_of_its_cohort(tmp_path, version):
     path = tmp_path / "model.npz"
     expected = subprocess.check_output(
