@@ -4,12 +4,15 @@ import functools
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import msgspec
+import numpy as np
 
 from protoblend.admin import archives
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, Manifest
 from protoblend.protocol.uploads import Upload, decode_canonical
 
@@ -23,6 +26,44 @@ class RoundExport:
     uploads: Mapping[str, Upload]
     # The hex SHA-256 of each site's MessagePack blend, as the cluster served it.
     blend_digests: dict[str, str]
+
+    def build_arrays(self, space: str | None = None) -> tuple[list[str], dict[str, Any]]:
+        """Return the site ids of `space`, and the arguments of `protoblend.aggregate` for them.
+
+        `space` may be omitted if the round has only one. Raises `ValueError`.
+        """
+        from protoblend.aggregation import select_parameters
+
+        record, uploads = self.manifest.record, dict(sorted(self.uploads.items()))
+        spaces = sorted({upload.space for upload in uploads.values()})
+        space = spaces[0] if space is None and len(spaces) == 1 else space
+        if space not in spaces:
+            raise ValueError(f"space is {space!r}; the round has {spaces}")
+        uploads = {site_id: item for site_id, item in uploads.items() if item.space == space}
+        dimensions = sorted({upload.dimension for upload in uploads.values()} - {0}) or [1]
+        if len(dimensions) > 1:
+            raise ValueError(f"space {space!r} has the dimensions {dimensions}; expected one")
+        prototypes = np.zeros((len(uploads), CLASS_COUNT, *dimensions), np.float32)
+        sample_counts = np.zeros(prototypes.shape[:2], np.int64)
+        means = np.full_like(prototypes[:, 0], np.nan)
+        for site, upload in enumerate(uploads.values()):
+            if classes := list(upload.classes):
+                prototypes[site, classes] = upload.get_prototypes()
+                sample_counts[site, classes] = upload.sample_counts
+            if upload.unlabelled_count:
+                means[site] = upload.get_unlabelled_mean()
+        excluded_ids = set(record.excluded_sites)
+        return list(uploads), {
+            "prototypes": prototypes,
+            "sample_counts": sample_counts,
+            "tags": [upload.tags for upload in uploads.values()],
+            "unlabelled_means": means,
+            "excluded_sites": [site for site, key in enumerate(uploads) if key in excluded_ids],
+            "space": space,
+            "strategy": record.strategy,
+            "parameters": select_parameters(record.parameters, record.algorithm_version),
+            "algorithm_version": record.algorithm_version,
+        }
 
 
 class _ArchivedUploads(Mapping[str, Upload]):

@@ -1,12 +1,12 @@
 """`aggregate`: the cluster's kernel on NumPy arrays."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from protoblend.aggregation.arithmetic import Integers
+from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.native.jit import map_ranges
 from protoblend.aggregation.references import FIRST_REFERENCE_VERSION, mark_references
 from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, Recipients, SiteTable
@@ -30,6 +30,10 @@ def aggregate(
     sample_counts: ArrayLike,
     strategy: Strategy = "peer",
     *,
+    tags: Sequence[Mapping[str, str]] | None = None,
+    unlabelled_means: ArrayLike | None = None,
+    excluded_sites: Sequence[int] = (),
+    space: str = "",
     parameters: Mapping[str, float] | None = None,
     algorithm_version: int = NEWEST_ALGORITHM_VERSION,
     thread_count: int | None = None,
@@ -38,8 +42,12 @@ def aggregate(
 
     `prototypes` is `[sites, classes, dimension]` and `sample_counts` is `[sites, classes]`. A count
     of 0 marks an absent class, whose prototype is ignored. A class that is left out of a blend has
-    support 0 and a row of zeros. `thread_count` defaults to every available core. Raises
-    `ValueError` for invalid input.
+    support 0 and a row of zeros. Blends are never compacted.
+
+    `tags` has each site's tags. `unlabelled_means` is `[sites, dimension]`, with a row of NaN for a
+    site without one. The sites at the indices `excluded_sites` are nobody's peers. The name `space`
+    only affects which sites a sampled reference set has. `thread_count` defaults to every available
+    core. Raises `ValueError` for invalid input.
     """
     validate_parameters(strategy, parameters or {}, algorithm_version)
     if thread_count is None:
@@ -48,15 +56,27 @@ def aggregate(
         raise ValueError(f"thread_count is {thread_count}; expected at least 1")
     values = _convert_array("prototypes", prototypes)
     table = _build_table(values, _convert_array("sample_counts", sample_counts), algorithm_version)
+    if tags is not None:
+        table.tags[:] = _convert_tags(tags, len(values))
+    means = _convert_means(unlabelled_means, values.shape)
+    if algorithm_version >= 2:
+        addresses = means.ctypes.data + np.arange(len(means)) * means.strides[0]
+        table.mean_addresses[:] = np.where(np.isnan(means[:, 0]), 0, addresses)
+    for site in excluded_sites:
+        if not (isinstance(site, int | np.integer) and 0 <= site < len(values)):
+            raise ValueError(f"excluded_sites has {site!r}; expected 0 to {len(values) - 1}")
+        table.excluded_sites.append(int(site))
+    table.class_masks[table.excluded_sites] = 0
     record = RoundRecord(
         round=0,
         strategy=strategy,
         parameters=dict(parameters or {}),
         algorithm_version=algorithm_version,
     )
-    references, indices = _list_references(record, table, values), np.full(len(values), -1)
+    references = _list_references(record, table, space, values, means)
+    indices = np.full(len(values), -1)
     indices[references] = np.arange(len(references))
-    reference_table = table.select_sites(references)
+    reference_table = table if len(references) == len(values) else table.select_sites(references)
     create_blender = prepare_space(strategy, record.parameters, reference_table, thread_count)
     blender = create_blender(Recipients(table, indices), thread_count)
     tiles = blender.split_tiles(TILE_SIZE)
@@ -75,9 +95,9 @@ def aggregate(
 
 
 def _list_references(
-    record: RoundRecord, table: SiteTable, values: NDArray[np.float64]
+    record: RoundRecord, table: SiteTable, space: str, values: Floats, means: Rows
 ) -> Integers:
-    """Return the reference sites that a cluster would choose for uploads without tags."""
+    """Return the reference sites that a cluster would choose."""
     if record.algorithm_version < FIRST_REFERENCE_VERSION:
         return np.arange(len(values))
 
@@ -85,12 +105,16 @@ def _list_references(
         classes = np.flatnonzero(table.sample_counts[site])
         counts = tuple(map(int, table.sample_counts[site, classes]))
         rows = (values[site, classes].astype("<f4") + np.float32(0)).tobytes()
-        return compute_sketch(Upload("", table.dimension, tuple(classes), counts, rows, {}))
+        mean = (means[site] + np.float32(0)).tobytes() if table.mean_addresses[site] else b""
+        fields = tuple(map(int, classes)), counts, rows, table.tags[site], mean, len(mean)
+        return compute_sketch(Upload(space, table.dimension, *fields))
 
     def compute_sketches(sites: Integers) -> Sketches:
         return np.fromiter(map(sketch_site, sites.tolist()), np.uint64)
 
-    evidence = (MEAN_ONLY_EVIDENCE + 1) * (table.class_masks != 0)
+    evidence = MEAN_ONLY_EVIDENCE * (table.mean_addresses != 0)
+    evidence[table.class_masks != 0] = MEAN_ONLY_EVIDENCE + 1
+    evidence[table.excluded_sites] = 0
     return np.flatnonzero(mark_references(record, evidence, compute_sketches))
 
 
@@ -102,6 +126,40 @@ def _convert_array(name: str, values: ArrayLike) -> NDArray[np.float64]:
     if array.dtype.kind not in "iuf":
         raise ValueError(f"{name} has dtype {array.dtype}; expected integers or real numbers")
     return array
+
+
+def _convert_tags(tags: Sequence[Mapping[str, str]], site_count: int) -> list[dict[str, str]]:
+    if len(tags) != site_count:
+        raise ValueError(
+            f"tags has {len(tags)} entries; expected one for each of {site_count} sites"
+        )
+    for site, site_tags in enumerate(tags):
+        if not isinstance(site_tags, Mapping) or not all(
+            isinstance(text, str) for tag in site_tags.items() for text in tag
+        ):
+            raise ValueError(f"tags[{site}] is {site_tags!r:.80}; expected a mapping of strings")
+    return [dict(sorted(site_tags.items())) for site_tags in tags]
+
+
+def _convert_means(unlabelled_means: ArrayLike | None, shape: tuple[int, ...]) -> Rows:
+    site_count, _, dimension = shape
+    if unlabelled_means is None:
+        return np.full((site_count, 1), np.nan, np.float32)
+    values = _convert_array("unlabelled_means", unlabelled_means)
+    if values.shape != (site_count, dimension):
+        raise ValueError(
+            f"unlabelled_means has shape {values.shape}; expected {(site_count, dimension)}"
+        )
+    with np.errstate(over="ignore"):
+        means = np.require(values, np.float32, ["C_CONTIGUOUS", "ALIGNED"])
+    is_invalid = ~np.isfinite(means) & ~np.isnan(means).all(axis=1, keepdims=True)
+    if is_invalid.any():
+        site, index = np.argwhere(is_invalid)[0]
+        raise ValueError(
+            f"unlabelled_means[{site}, {index}] is {values[site, index]}; expected a finite "
+            "float32, or a whole row of NaN"
+        )
+    return means
 
 
 def _build_table(
