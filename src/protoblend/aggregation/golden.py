@@ -22,6 +22,7 @@ GOLDEN_DIGESTS = {
     2: "f77b45d35d2b643758a424a781c0d1e75d8563f7a379ad9a4841331934866e15",
     3: "245ff65c8b8f3e2d48804e9ebb28ad75a47720ae4a322615f83fdcc281078c20",
     4: "6ed7d2a4bec0e64df4bece04e2a6e19c2346e30f541bedd38f4f895eb42c3dac",
+    5: "845b2fcdb38e7ea409d995c0527c4399cbc39f3f9e2e4eafb1c1f749b3129b7c",
 }
 _COHORT_COUNT = 5
 
@@ -71,6 +72,8 @@ def compute_golden_digest(algorithm_version: int) -> str:
         rounds.append(("peer", {"reference_count": 50}, compact_uploads))
     if algorithm_version >= 4:
         rounds.append(("peer", {}, _build_irregular_uploads()))
+    if algorithm_version >= 5:
+        rounds.append(("peer", {}, _build_cohort_uploads()))
     digest = hashlib.sha256()
     for strategy, parameters, uploads in rounds:
         record = RoundRecord(
@@ -92,6 +95,26 @@ def _build_irregular_uploads() -> dict[str, Upload]:
     uploads |= _build_uploads("faulty", 60, 19, 1.0, separation=3, has_means=True)
     uploads |= _build_uploads("vacant", 90, 19, 1.0, separation=3, has_means=True)
     return uploads | _build_uploads("uneven", 60, 19, 1.0, separation=3)
+
+
+def _build_cohort_uploads() -> dict[str, Upload]:
+    """Return the cases that algorithm version 5 treats differently."""
+    typed, untyped = {ROOM_TYPE_TAG: "bus"}, {HARDWARE_TAG: "0"}
+    # The space, its tags, and the classes, offset and number of some sites.
+    groups = [("partial", typed, [0], 900, 12), ("partial", typed, [0, 1, 2], 900, 2)]
+    groups += [("partial", typed, [*range(8)], offset, 1) for offset in (0, 10, -900)]
+    groups += [("outside", typed, [0], 0, 6), ("outside", typed, [*range(6)], 0, 2)]
+    groups += [("outside", typed, [4, 5], 2**20, 1), ("outside", typed, [5, 9], 0, 1)]
+    groups += [("untyped", untyped, [0], 0, 8), ("untyped", untyped, [], 0, 1)]
+    groups += [("untyped", untyped, [4, 8], 900, 3)]
+    uploads = {}
+    for index, (space, tags, classes, offset, site_count) in enumerate(groups):
+        for site_id in (f"{space}-{index}-{site}" for site in range(site_count)):
+            stream = hashlib.shake_128(site_id.encode()).digest(9 * len(classes))
+            rows = np.frombuffer(stream, np.int8).reshape(-1, 9) // 8 + np.int64(offset)
+            rows = rows + np.outer(classes, np.arange(-400, 500, 100))
+            uploads[site_id] = create_upload(space, classes, [30] * len(classes), rows, tags)
+    return uploads
 
 
 def _build_uploads(

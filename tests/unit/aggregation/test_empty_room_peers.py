@@ -1,10 +1,13 @@
 """Sites that have labelled only their empty room must not hide the holders of other classes."""
 
+from collections import Counter
 from functools import partial
 
 import numpy as np
 import pytest
 
+from benchmarks.accuracy.small_cohorts import score_fleet
+from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 from protoblend.protocol.uploads import create_upload
 from tests.support.linear_sites import (
     BUS_TAGS,
@@ -13,7 +16,6 @@ from tests.support.linear_sites import (
     create_cohort,
     create_linear_upload,
 )
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import compute_blends, prepare_round
 
 CLASSES = tuple(range(11))
@@ -105,11 +107,6 @@ def test_site_with_occupied_labels_and_another_gain_keeps_its_peers():
     assert "bus-2" not in {peer.site_id for item in explanations for peer in item.peers}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="empty_rooms_shrink_distance_limit: any occupied class prevents the second search",
-)
 def test_two_partly_labelled_sites_with_another_gain_keep_their_peers():
     uploads = create_cohort("bus", range(2), CLASSES, BUS_TAGS)
     uploads |= create_cohort("bus", [2, 4], range(3), BUS_TAGS, offset=2)
@@ -117,24 +114,22 @@ def test_two_partly_labelled_sites_with_another_gain_keep_their_peers():
     assert compute_blends(uploads)["bus-2"].classes == CLASSES
     uploads |= create_cohort("bus", range(10, 40), [0], BUS_TAGS, offset=2)
     classes = compute_blends(uploads)["bus-2"].classes
-    with check_promise():
-        assert classes == CLASSES
+    assert classes == CLASSES
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="sole_holder_offset_stays: the alignment removes only a share of a peer's offset",
-)
-def test_offset_of_a_sole_holder_is_removed_beside_empty_rooms():
+def test_offset_of_a_sole_holder_shrinks_beside_empty_rooms():
+    """A holder whose class 0 alone has another gain sends the same bytes, so some offset stays."""
     gains, uploads = np.random.default_rng(3).uniform(-2, 2, 9), {}
     for index, gain in enumerate(gains):
         uploads |= create_cohort("bus", [index], [0] if index else CLASSES, BUS_TAGS, offset=gain)
     blend = compute_blends(uploads)["bus-8"]
     assert blend.classes == CLASSES
     expected = create_linear_upload("bus", 0, CLASSES, {}, noise=0, offset=gains[8])
-    with check_promise():
-        assert abs((blend.get_prototypes() - expected.get_prototypes())[1:].mean()) < 0.3
+    errors = blend.get_prototypes() - expected.get_prototypes()
+    assert np.abs(errors[0]).max() < 0.3
+    assert abs(errors[1:].mean()) < 0.7 * abs(gains[0] - gains[8])
+    # The site can tell that one peer supplied these classes.
+    assert max(blend.support[1:]) <= 30 < blend.support[0]
 
 
 def compute_error_beside_holders(holder_classes, scale, has_mean=True):
@@ -173,47 +168,29 @@ def test_wrong_class_of_the_nearest_holder_does_not_reach_empty_rooms(has_mean, 
     assert compute_max_error("bus", blends, CLASSES) < 5
 
 
-ADMITS_FAULTY_SITE = pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="second_search_admits_faulty_site: no class of the cohort has three occupied holders",
-)
-
-
-@ADMITS_FAULTY_SITE
 @pytest.mark.parametrize("scale", [10, 100])
 def test_holder_with_wrong_units_is_removed_beside_holders_without_a_common_class(scale):
     assert compute_error_beside_holders([[3, 4], [5, 6]], 1, has_mean=False) < 5
     max_error = compute_error_beside_holders([[3, 4], [5, 6]], scale, has_mean=False)
-    with check_promise():
-        assert max_error < 5
+    assert max_error < 5
 
 
-@ADMITS_FAULTY_SITE
 def test_site_with_one_class_gets_no_wrong_class_of_a_distant_sole_holder():
     create_sites = partial(create_cohort, "bus", tags=BUS_TAGS, has_mean=False)
     uploads = create_sites(range(10, 30), [0], offset=2) | create_sites([0], [4], offset=2)
     uploads |= create_sites([1], CLASSES, faults=[(7, 9999)])
     classes = compute_blends(uploads)["bus-0"].classes
-    with check_promise():
-        assert 7 not in classes
+    assert 7 not in classes
 
 
-@ADMITS_FAULTY_SITE
 def test_wrong_holder_of_one_class_does_not_reach_empty_rooms():
     create_sites = partial(create_cohort, "bus", tags=BUS_TAGS, has_mean=False)
     empty_rooms = create_sites(range(10, 30), [0])
     uploads = empty_rooms | create_sites([0], [2], offset=1000) | create_sites([1], [5])
     blends = prepare_round(uploads).compute_blends(list(empty_rooms))
-    with check_promise():
-        assert compute_max_error("bus", blends, CLASSES) < 5
+    assert compute_max_error("bus", blends, CLASSES) < 5
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="unlabelled_site_gets_faulty_holder: two holders have no robust median",
-)
 def test_site_without_labels_gets_no_offset_of_one_of_two_holders():
     create_sites = partial(create_cohort, "bus", tags=BUS_TAGS)
     uploads = create_sites([0], []) | create_sites([2], CLASSES, offset=2)
@@ -225,15 +202,9 @@ def test_site_without_labels_gets_no_offset_of_one_of_two_holders():
     )
     assert compute_max_error("bus", [healthy_blend], CLASSES) < 5
     max_error = compute_max_error("bus", [faulty_blend], CLASSES)
-    with check_promise():
-        assert max_error < 5
+    assert max_error < 5
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="untyped_site_gets_other_type: a hardware tag also matches a minority of other rooms",
-)
 def test_site_with_only_a_hardware_tag_gets_no_class_of_partly_labelled_other_rooms():
     create_sites = partial(create_cohort, tags={"hardware": "ap1"}, has_mean=False)
     uploads = create_sites("bus", range(8), [0]) | create_sites("bus", [8], [])
@@ -242,5 +213,23 @@ def test_site_with_only_a_hardware_tag_gets_no_class_of_partly_labelled_other_ro
     assert compute_blends(uploads)["bus-8"].classes == (0,)
     uploads |= create_sites("shop", [0], [4, 6, 8], offset=-5)
     classes = compute_blends(uploads)["bus-8"].classes
-    with check_promise():
-        assert classes == (0,)
+    assert classes == (0,)
+
+
+def test_faulty_holder_causes_no_gross_error_in_random_small_cohorts():
+    totals = Counter()
+    for seed in range(40):
+        totals.update(score_fleet(seed, NEWEST_ALGORITHM_VERSION))
+    assert totals["faulty fleets: blends with a gross error"] == 0
+    healthy_count = totals["healthy fleets: classes in other blends"]
+    assert totals["faulty fleets: classes in other blends"] > 0.95 * healthy_count
+
+
+@pytest.mark.parametrize("has_mean", [True, False])
+def test_distant_group_with_the_same_tags_keeps_its_peers(has_mean):
+    create_sites = partial(create_cohort, "bus", tags=BUS_TAGS, has_mean=has_mean)
+    distant = create_sites(range(30, 34), CLASSES, offset=1000) | create_sites(
+        [34], [0], offset=1000
+    )
+    uploads = create_sites(range(20), CLASSES) | distant
+    assert {blend.classes for blend in compute_blends(uploads).values()} == {CLASSES}

@@ -5,7 +5,7 @@ import pytest
 
 from protoblend.aggregation import golden, sites, verify_golden_digest
 from protoblend.aggregation.peer import blender, cold_start, rule, space
-from protoblend.aggregation.peer.blending import tiles
+from protoblend.aggregation.peer.blending import cohort_ranges, tiles
 from protoblend.aggregation.peer.cold_start import list_required_tags
 from protoblend.aggregation.peer.search import (
     cells,
@@ -92,3 +92,18 @@ def test_digest_of_version_3_depends_on_room_types(monkeypatch, module, name, re
 def test_digest_of_version_4_depends_on_step(monkeypatch, module, name, replacement):
     monkeypatch.setattr(module, name, replacement)
     assert golden.compute_golden_digest(4) != golden.GOLDEN_DIGESTS[4]
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "replacement"),
+    [
+        (cohort_ranges, "_MAX_DISTANCE_RATIO", 1e30),
+        (cohort_ranges, "_INSIDE_SHARE", 1e-30),
+        (local_scales.LocalScales, "measure_scale", lambda *arguments: 0.0),
+        (cold_start, "_MIN_MAJORITY_SHARE", 0.0),
+    ],
+    ids=["ranges", "inside", "wider-search", "majority"],
+)
+def test_digest_of_version_5_depends_on_step(monkeypatch, owner, name, replacement):
+    monkeypatch.setattr(owner, name, replacement)
+    assert golden.compute_golden_digest(5) != golden.GOLDEN_DIGESTS[5]

@@ -10,7 +10,7 @@ from protoblend.aggregation.native.jit import start_call
 from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
-from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
+from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.local_scales import LocalScales, ScaleQueries
@@ -29,6 +29,7 @@ from protoblend.aggregation.peer.search.unlike_curves import (
 )
 from protoblend.aggregation.peer.space import PeerSpace, compute_noise
 from protoblend.aggregation.sites import (
+    CLASS_BITS,
     NO_HOLDER_REASON,
     TILE_SIZE,
     ClassPeers,
@@ -64,8 +65,7 @@ class PeerBlender:
         self._inverse_counts = invert_counts(table.sample_counts)
         self._noise = noise = compute_noise(self._rows.weights, self._inverse_counts)
         self._has_classes, self._has_mean = noise > 0, table.mean_addresses != 0
-        noise = noise / space.typical_noise
-        self._distance_limits = rule.compute_distance_limits(space.fleet.scale, noise, parameters)
+        self._relative_noise = noise = noise / space.typical_noise
         cells = (
             space.cells.find_cells(self._rows, indices, noise, thread_count) if space.cells else 0
         )
@@ -96,6 +96,8 @@ class PeerBlender:
                 output = TileBlends(blends.rows[part], blends.support[part])
                 tile = self._blend_sites(sites[part], cell, panels, output)
                 is_refused[part] = self._find_refused(sites[part], tile)
+                for query, wider_tile, index in self._blend_wider(sites[part], cell, panels, tile):
+                    _copy_blend(wider_tile.blends, index, output, query)
         for query in np.flatnonzero(is_refused).tolist():
             if self._has_classes[site := int(sites[query])]:
                 blends.support[query] = 0.0
@@ -111,7 +113,10 @@ class PeerBlender:
         sites, cell, tile = np.array([site]), int(self._cells[site]), None
         if cell != _TAGS_ONLY_CELL:
             output = allocate_tile(1, self._table.dimension)
-            tile = self._blend_sites(sites, cell, self._space.pack_candidates(cell), output)
+            panels = self._space.pack_candidates(cell)
+            tile = self._blend_sites(sites, cell, panels, output)
+            for _, replacement, _ in self._blend_wider(sites, cell, panels, tile):
+                tile = replacement
         # The classes that only sites of other room types hold within the stated distance.
         other_type_mask = 0
         if tile is not None and self._has_classes[site]:
@@ -122,7 +127,6 @@ class PeerBlender:
             if not self._has_classes[site]:
                 tile = self._space.tag_blender.compute_tile(self._get_tags(site))
         if cell != _TAGS_ONLY_CELL:
-            panels = self._space.pack_candidates(cell)
             for _, replacement, _ in self._blend_occupied(sites, cell, panels, tile.blends.support):
                 tile = replacement
         if tile.selection.counts.any():
@@ -148,6 +152,18 @@ class PeerBlender:
     def _get_tags(self, site: int) -> dict[str, str]:
         tags, types = self._table.tags[site], self._space.room_types
         return types.correct_tags(self._room_types.indices[site], tags) if types else tags
+
+    def _get_types(self, sites: Integers) -> Integers:
+        has_types = self._space.room_types and self._parameters.room_type_penalty > 0
+        return self._room_types.indices[sites] if has_types else np.full(len(sites), NO_TYPE)
+
+    def _find_cohorts(self, sites: Integers, scales: LocalScales) -> Integers:
+        hardware = [self._table.tags[site].get(HARDWARE_TAG) for site in sites.tolist()]
+        return scales.find_cohorts(self._get_types(sites), hardware)
+
+    def _compute_limits(self, sites: Integers, fleet: Fleet) -> Floats:
+        noise = self._relative_noise[sites]
+        return rule.compute_distance_limits(fleet.scale, noise, self._parameters)
 
     def _select_own_rows(self, sites: Integers) -> OwnRows:
         queries = self._rows.select_sites(sites)
@@ -178,6 +194,35 @@ class PeerBlender:
                 elif has_peers and (tag_tile := self._blend_cohort(int(sites[query]))):
                     yield query, tag_tile, 0
 
+    def _blend_wider(
+        self, sites: Integers, cell: int, panels: Panels, tile: Tile
+    ) -> Iterator[tuple[int, Tile, int]]:
+        """Like `_blend_occupied`, for `sites` whose blends in `tile` have some occupied classes.
+
+        It applies from algorithm version 5, if most of the peers that set a site's bandwidth hold
+        only class 0 and its cohort has more classes. The fleet scale omits such peers too.
+        """
+        fleet, scales = self._space.fleet, self._space.occupied_scales
+        if scales is None or fleet.algorithm_version < 5:
+            return
+        filled = (tile.blends.support > 0) @ CLASS_BITS
+        nearest = tile.selection.keys[0, :, : rule.BANDWIDTH_RANK] & SITE_MASK
+        is_selected = np.arange(nearest.shape[1]) < tile.selection.counts[0, :, None]
+        is_empty = is_selected & (fleet.class_masks[nearest * is_selected] == 1)
+        is_narrowed = (np.count_nonzero(self._table.addresses[sites], axis=1) >= 2) & (filled > 1)
+        is_narrowed &= 2 * is_empty.sum(axis=1) > rule.BANDWIDTH_RANK
+        queries = np.flatnonzero(is_narrowed & ~self._find_refused(sites, tile))
+        cohorts = self._find_cohorts(sites[queries], scales)
+        if not len(queries := queries[scales.cohort_class_masks[cohorts] & ~filled[queries] != 0]):
+            return
+        output = allocate_tile(len(queries), self._table.dimension)
+        fleet = fleet._replace(scale=max(fleet.scale, scales.measure_scale(cell, panels)))
+        wider_tile = self._blend_sites(sites[queries], cell, panels, output, scales, fleet)
+        masks = (output.support > 0) @ CLASS_BITS
+        is_wider = (masks != filled[queries]) & (filled[queries] & ~masks == 0)
+        for index in np.flatnonzero(is_wider).tolist():
+            yield int(queries[index]), wider_tile, index
+
     def _blend_cohort(self, site: int) -> Tile | None:
         """Return the blend of the peers with the room type and hardware of `site`, at any distance.
 
@@ -199,20 +244,23 @@ class PeerBlender:
         return tile if has_occupied_class and not self._find_refused(sites, tile)[0] else None
 
     def _compare_sites(
-        self, sites: Integers, cell: int, panels: Panels, scales: LocalScales | None = None
+        self,
+        sites: Integers,
+        cell: int,
+        panels: Panels,
+        scales: LocalScales | None = None,
+        fleet: Fleet | None = None,
     ) -> tuple[Integers, Floats]:
         """Return the keys and the distance limits of `sites`, before any preference."""
-        space, limits = self._space, self._distance_limits[sites]
+        space = self._space
+        limits = self._compute_limits(sites, fleet or space.fleet)
         queries, indices = self._rows.select_sites(sites), self._reference_indices[sites]
         scales = scales or space.local_scales
         keys = scales.compute_keys(panels, queries, indices)
         if space.fleet.algorithm_version >= 4:
-            has_types = space.room_types and self._parameters.room_type_penalty > 0
-            types = self._room_types.indices[sites] if has_types else np.full(len(sites), NO_TYPE)
-            masks = self._table.class_masks[sites]
+            types, masks = self._get_types(sites), self._table.class_masks[sites]
             if scales is space.occupied_scales:
-                hardware = [self._table.tags[site].get(HARDWARE_TAG) for site in sites.tolist()]
-                keys[~scales.mark_cohorts(types, hardware, panels)] = NO_PEER_KEY
+                keys[~scales.mark_cohorts(self._find_cohorts(sites, scales), panels)] = NO_PEER_KEY
             scale_queries = ScaleQueries(queries, masks, types, self._noise[sites], limits)
             limits = scales.raise_limits(scale_queries, keys, cell, panels)
         return keys, limits
@@ -224,14 +272,23 @@ class PeerBlender:
         panels: Panels,
         output: TileBlends,
         scales: LocalScales | None = None,
+        fleet: Fleet | None = None,
     ) -> Tile:
         queries, peers = self._rows.select_sites(sites), panels.group_sites.ravel()
-        fleet, types, parameters = self._space.fleet, self._space.room_types, self._parameters
-        keys, limits = self._compare_sites(sites, cell, panels, scales)
+        fleet, types, parameters = (
+            fleet or self._space.fleet,
+            self._space.room_types,
+            self._parameters,
+        )
+        keys, limits = self._compare_sites(sites, cell, panels, scales, fleet)
         own = self._select_own_rows(sites)
         is_offset_only = self._table.find_offset_only(sites)
+        is_inside = np.zeros(len(sites), np.bool_)
+        if ranges := self._space.cohort_ranges:
+            cohorts = self._find_cohorts(sites, self._space.local_scales)
+            is_inside = ranges.mark_inside(queries.addresses, cohorts)
         if types is None:
-            reach = Reach(limits, np.ones(len(sites)))
+            reach = Reach(limits, np.ones(len(sites)), is_inside)
             return blend_tile(fleet, own, peers, keys, reach, is_offset_only, output)
         preferences = rule.compute_preferences(
             queries.weights[:, :CLASS_COUNT],
@@ -240,7 +297,7 @@ class PeerBlender:
             types.is_verified,
             parameters,
         )
-        reach = Reach(limits * preferences.limit_factors, preferences.bandwidth_factors)
+        reach = Reach(limits * preferences.limit_factors, preferences.bandwidth_factors, is_inside)
         own_types = SiteTypes._make(values[sites] for values in self._room_types)
         if fleet.algorithm_version >= 4:
             # Empty rooms of all types can look alike, so only a mean can refute a site's tag.
@@ -254,7 +311,7 @@ class PeerBlender:
         peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
         if is_strict and fleet.algorithm_version >= 4:
             # A local scale applies only within the site's type.
-            other_limits = self._distance_limits[sites] * preferences.limit_factors
+            other_limits = self._compute_limits(sites, fleet) * preferences.limit_factors
             limit_other_types(keys, own_types.indices, peer_types, other_limits, types.is_trusted)
         if is_strict and self._space.compares_curves:
             is_other = mark_other_types(own_types.indices, peer_types)

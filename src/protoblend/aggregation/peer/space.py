@@ -11,6 +11,7 @@ from protoblend.aggregation.native.jit import compile_kernel, map_ranges, start_
 from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.alignment import summarize_sites
+from protoblend.aggregation.peer.blending.cohort_ranges import CohortRanges
 from protoblend.aggregation.peer.blending.curves import is_faulty_pair, measure_curves
 from protoblend.aggregation.peer.blending.targets import HOLDER_DTYPE
 from protoblend.aggregation.peer.blending.tiles import Fleet
@@ -81,6 +82,14 @@ class PeerSpace:
             *index_cohorts(table, site_types, signatures.peers),
             self.fleet.curves.feature_weights,
         )
+        # None if no row is outside its range.
+        self.cohort_ranges: CohortRanges | None = None
+        if table.algorithm_version >= 5:
+            ranges = CohortRanges(table, scale_sites.cohorts, scale_sites.feature_weights)
+            self.fleet = self.fleet._replace(
+                outside_masks=ranges.outside_masks, max_scales=ranges.max_scales
+            )
+            self.cohort_ranges = ranges if ranges.outside_masks.any() else None
         self.local_scales = LocalScales(signatures, scale_sites, parameters)
         # For a second search without the peers that hold only class 0. None if it cannot differ.
         self.occupied_scales: LocalScales | None = None
@@ -159,6 +168,8 @@ def _describe_fleet(
         holders,
         summarize_sites(table, rows.weights, rows.quantizer, parameters.alignment, thread_count),
         curves,
+        np.zeros(site_count, np.int64),
+        np.full(site_count, np.inf),
     )
 
 

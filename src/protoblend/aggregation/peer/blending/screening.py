@@ -8,6 +8,7 @@ another kind. One faulty peer cannot raise any of the limits. See journal/algori
 |---|---|
 | Three or more | It is far from the median of the nearest three |
 | One or two | Its holder's count curve is much steeper than those of the site and its peers |
+| Any | It is outside its cohort's range, and the site is inside its own: see `cohort_ranges` |
 
 The alignment would carry a wrong row to its holder's other classes. So a holder is *suspect*, and
 is not aligned, if it fails a check, or has a doubtful row that nothing can check.
@@ -68,6 +69,9 @@ class Candidates(NamedTuple):
     class_masks: NDArray[np.int32]
     # `[query]`: the distance limits.
     limits: Floats
+    # `[query]` and `[site]`: see `CohortRanges`.
+    is_inside: NDArray[np.bool_]
+    outside_masks: Integers
 
 
 class _Workspace(NamedTuple):
@@ -147,7 +151,9 @@ def _screen_holders(
                 ):
                     tolerance = _CONFIRMED_TOLERANCE if are_agreed else 1.0
                     is_wrong = is_curve_steep(curves, site, typical, typical.first_label, tolerance)
-                if is_steep or is_wrong:
+                outside_mask = candidates.outside_masks[site] * candidates.is_inside[query]
+                is_wrong |= outside_mask >> label & 1 != 0
+                if is_steep or is_wrong or outside_mask != 0:
                     work.suspect_marks[site] = mark
                 if not is_wrong:
                     keys[count] = keys[rank]

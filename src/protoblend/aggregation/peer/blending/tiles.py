@@ -72,6 +72,9 @@ class Fleet(NamedTuple):
     summaries: Rows
     # Without sites before algorithm version 4.
     curves: Curves
+    # `[site]`: see `CohortRanges`. They have no effect before algorithm version 5.
+    outside_masks: Integers
+    max_scales: Floats
 
 
 class Reach(NamedTuple):
@@ -81,6 +84,8 @@ class Reach(NamedTuple):
     limits: Floats
     # Multiplies the site's bandwidth.
     bandwidth_factors: Floats
+    # Whether the site takes no row that is outside the range of its holder's cohort.
+    is_inside: NDArray[np.bool_]
 
 
 class Tile(NamedTuple):
@@ -147,7 +152,9 @@ def blend_tile(
     _select_peers(fleet, keys, reach, masks, tile)
     if fleet.algorithm_version >= 4:
         had_holders = tile.selection.counts > 0
-        candidates = Candidates(keys, masks.by_column, reach.limits)
+        candidates = Candidates(
+            keys, masks.by_column, reach.limits, reach.is_inside, fleet.outside_masks
+        )
         screen_holders(
             fleet.curves, own.addresses, candidates, tile.selection, workspace.is_suspect
         )
@@ -244,12 +251,14 @@ def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Wor
                 tile.selection.counts[label, query],
             )
             is_checked = count > 1 or own.addresses[query, label] != 0
+            # The cohort's range has checked this row, and the holder's next class may be wrong.
+            is_checked |= fleet.outside_masks[key & SITE_MASK] != 0
             mask_class(
                 work.blend[label],
                 fleet.holders[:, key & SITE_MASK],
                 label,
                 fleet.parameters.masking * excess_weight,
-                fleet.scale,
+                min(fleet.scale, fleet.max_scales[key & SITE_MASK]),
                 work.is_suspect[label, query, rank],
                 is_checked,
                 fleet.feature_weights,

@@ -5,6 +5,7 @@ nearest sites of its room type. Those of a one-of-a-kind site are much nearer to
 or belong to no cohort themselves, so it still abstains.
 """
 
+import functools
 from collections import Counter
 from typing import NamedTuple
 
@@ -17,16 +18,18 @@ from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK,
 from protoblend.aggregation.peer.search.refinement import compute_refined_keys
 from protoblend.aggregation.peer.search.selection import list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import Signatures
+from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags
 from protoblend.aggregation.peer.search.type_limits import limit_other_types
 from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
 from protoblend.aggregation.quantization import SiteRows
-from protoblend.aggregation.sites import TILE_SIZE, SiteTable, split_evenly
+from protoblend.aggregation.sites import TILE_SIZE, SiteTable, sample_evenly, split_evenly
 from protoblend.protocol.uploads import HARDWARE_TAG
 
 # A site needs a local scale if its bandwidth exceeds this share of its distance limit.
 _MAX_BANDWIDTH_SHARE = 0.5
 _NEIGHBOR_COUNT = 5
+_SCALE_SAMPLE_SIZE = 96
 # A neighbor is within this multiple of the nearest one's distance. The next sites of a cohort of
 # two or three belong to another cohort, and must not set its scale.
 _MAX_NEIGHBOR_RATIO = 4.0
@@ -101,6 +104,8 @@ class LocalScales:
         self._class_mask = class_mask
         # By cell and reference site: the site's bandwidth among the cell's candidates.
         self._bandwidths: dict[int, dict[int, float]] = {}
+        # By cell: the results of `measure_scale`.
+        self._scales: dict[int, float] = {}
 
     def compute_keys(self, panels: Panels, queries: SiteRows, own_sites: Integers) -> Integers:
         """Return the result of `compute_refined_keys` for the holders of `class_mask`."""
@@ -110,11 +115,31 @@ class LocalScales:
             keys[:, masks & self._class_mask == 0] = NO_PEER_KEY
         return keys
 
-    def mark_cohorts(self, types: Integers, hardware: list[str | None], panels: Panels) -> Flags:
-        """Return `[query, column]`: whether both have a room type, and equal types and hardware."""
+    def find_cohorts(self, types: Integers, hardware: list[str | None]) -> Integers:
+        """Return the cohort of each pair of `types` and `hardware`, or -1 if it has no peer."""
         pairs = zip(types.tolist(), hardware, strict=True)
-        cohorts = np.array([self._sites.cohort_indices.get(pair, -1) for pair in pairs])
+        return np.array([self._sites.cohort_indices.get(pair, -1) for pair in pairs], np.int64)
+
+    def mark_cohorts(self, cohorts: Integers, panels: Panels) -> Flags:
+        """Return `[query, column]`: whether the peer is in the query's cohort."""
         return np.asarray(cohorts[:, None] == self._sites.cohorts[panels.group_sites.ravel()])
+
+    @functools.cached_property
+    def cohort_class_masks(self) -> Integers:
+        """`[cohort]`: the classes that the cohort's peers hold. Index -1 has none."""
+        masks = np.zeros(len(self._sites.cohort_indices) + 2, np.int64)
+        np.bitwise_or.at(masks, self._sites.cohorts, self._sites.class_masks)
+        return masks
+
+    def measure_scale(self, cell: int, panels: Panels) -> float:
+        """Return the fleet scale that `cell` would have with only the holders of `class_mask`."""
+        if cell not in self._scales:
+            peers = np.sort(panels.group_sites[panels.group_sites >= 0])
+            peers = peers[self._sites.class_masks[peers] & (self._class_mask or ~0) != 0]
+            sample = sample_evenly(peers, _SCALE_SAMPLE_SIZE)
+            keys = self.compute_keys(panels, self._signatures.select_queries(sample), sample)
+            self._scales[cell] = rule.compute_finite_median(compute_bandwidths(keys))
+        return self._scales[cell]
 
     def raise_limits(
         self, queries: ScaleQueries, keys: Integers, cell: int, panels: Panels

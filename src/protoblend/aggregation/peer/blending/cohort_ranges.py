@@ -1,0 +1,115 @@
+"""How far from its empty room a cohort's rows may be, from algorithm version 5.
+
+The screening compares a blend's holders with each other, so it cannot tell which of two is wrong.
+But every site of a room type and hardware shows where its empty room is, and its holders show how
+far a count is from there. See journal/algorithm-version-5.md.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.aggregation.arithmetic import (
+    Floats,
+    Integers,
+    Rows,
+    compute_lower_median,
+    compute_row_distance,
+)
+from protoblend.aggregation.native.jit import compile_kernel
+from protoblend.aggregation.native.simd import view_row
+from protoblend.aggregation.peer.blending.screening import MIN_MEDIAN_COUNT
+from protoblend.aggregation.sites import CLASS_BITS, ROW_COUNT, SiteTable, sample_evenly
+from protoblend.protocol.limits import CLASS_COUNT
+
+# The limit of a row's squared distance from the empty room, over the typical one for its count.
+_MAX_DISTANCE_RATIO = 64.0
+# A site is inside a range if its rows are within this share of the limits. The margin keeps a limit
+# from separating a group of similar sites.
+_INSIDE_SHARE = 0.25
+# The number of a cohort's sites from which each median is taken.
+_SAMPLE_SIZE = 31
+# By row. A squared distance grows with the square of the count, or not at all once the signal
+# saturates. Growth in proportion to the count is within a factor of 20 of both.
+_GROWTH = np.maximum(np.arange(ROW_COUNT), 1.0)
+
+
+class CohortRanges:
+    """`cohorts` has an index from 1 for each site of `table`, or 0 if the site has no cohort."""
+
+    def __init__(self, table: SiteTable, cohorts: Integers, feature_weights: Floats) -> None:
+        self._feature_weights = feature_weights
+        # Indices 0 and -1, and cohorts with too few sites, have no limits.
+        cohort_count = int(cohorts.max(initial=0)) + 2
+        self._centers = np.zeros((cohort_count, table.dimension), np.float32)
+        self._limits = np.full((cohort_count, ROW_COUNT), np.inf)
+        sites = np.argsort(cohorts, kind="stable")
+        for members in np.split(sites, np.flatnonzero(np.diff(cohorts[sites])) + 1):
+            if len(members) >= MIN_MEDIAN_COUNT and (cohort := int(cohorts[members[0]])):
+                self._measure_range(cohort, table.addresses[members])
+        distances = self._measure_distances(table.addresses, cohorts)
+        # `[site]`: bit c is set if the site's class c is outside its cohort's range.
+        self.outside_masks: Integers = (
+            distances > self._limits[cohorts, :CLASS_COUNT]
+        ) @ CLASS_BITS
+        # `[site]`: a wrong row can inflate the fleet scale, so its cohort gets this bound.
+        is_affected = np.isin(cohorts, cohorts[self.outside_masks != 0])
+        self.max_scales: Floats = np.where(
+            is_affected, self._limits[cohorts, 0] / _MAX_DISTANCE_RATIO, np.inf
+        )
+
+    def mark_inside(self, addresses: Integers, cohorts: Integers) -> NDArray[np.bool_]:
+        """Mark the sites whose `[site, row]` `addresses` are well inside their cohorts' ranges.
+
+        Any other site may belong to a distant group with the same tags, and keeps its peers there.
+        """
+        limits = _INSIDE_SHARE * self._limits[cohorts]
+        is_inside = (self._measure_distances(addresses, cohorts) <= limits).all(axis=1)
+        return np.asarray(is_inside & (limits[:, 0] < np.inf))
+
+    def _measure_range(self, cohort: int, addresses: Integers) -> None:
+        empty_rooms = sample_evenly(addresses[addresses[:, 0] != 0, :1], _SAMPLE_SIZE)
+        holders = sample_evenly(addresses[addresses[:, 1:].any(axis=1)], _SAMPLE_SIZE)
+        if len(empty_rooms) < MIN_MEDIAN_COUNT or not len(holders):
+            return
+        rows = np.empty((len(empty_rooms), len(self._feature_weights)), np.float32)
+        _copy_rows(empty_rooms, rows)
+        self._centers[cohort] = compute_lower_median(rows.astype(np.float64), 0.0)
+        spread, distances = (
+            self._measure_distances(sample, np.full(len(sample), cohort))
+            for sample in (empty_rooms, holders)
+        )
+        # A median within each holder, and then over the holders: neither a row nor a site moves it.
+        is_held = holders[:, 1:] != 0
+        rates = np.sort(np.where(is_held, distances[:, 1:] / _GROWTH[1:CLASS_COUNT], np.inf))
+        rate = compute_lower_median(rates[range(len(rates)), (is_held.sum(axis=1) - 1) // 2], 0.0)
+        typical_distances = compute_lower_median(spread, 0.0) + rate * _GROWTH
+        self._limits[cohort] = _MAX_DISTANCE_RATIO * typical_distances
+
+    def _measure_distances(self, addresses: Integers, cohorts: Integers) -> Floats:
+        """Return each row's squared distance from its cohort's empty room, or 0 if it is absent."""
+        centers = (
+            self._centers.ctypes.data + cohorts % len(self._centers) * self._centers.strides[0]
+        )
+        distances = np.zeros(addresses.shape)
+        _measure_distances(addresses, centers, self._feature_weights, distances)
+        return distances
+
+
+@compile_kernel
+def _copy_rows(addresses: Integers, rows: Rows) -> None:
+    for index in range(len(rows)):
+        row = view_row(addresses[index, 0], rows.shape[1])
+        for feature in range(len(row)):
+            rows[index, feature] = row[feature]
+
+
+@compile_kernel
+def _measure_distances(
+    addresses: Integers, center_addresses: Integers, feature_weights: Floats, distances: Floats
+) -> None:
+    for site in range(len(addresses)):
+        for row in range(addresses.shape[1]):
+            if addresses[site, row] != 0:
+                distances[site, row] = compute_row_distance(
+                    addresses[site, row], center_addresses[site], feature_weights
+                )
