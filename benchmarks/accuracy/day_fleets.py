@@ -23,8 +23,10 @@ SOURCES = (RECORDED_SOURCE, *GENERATORS)
 SCHEDULE_NAMES = (*SCHEDULES, "random")
 LABELLINGS = {
     "0": wical.Labelling(0),
+    "3": wical.Labelling(3),
     "10": wical.Labelling(10),
     "30": wical.Labelling(30),
+    "30 low": wical.Labelling(30, 0.45, is_low=True),
     "100": wical.Labelling(100, 1.0),
     "300": wical.DONOR_LABELLING,
 }
@@ -34,6 +36,7 @@ CONDITIONS = {
     "gain": "a target's gain changes by 2 dB at a random time of the scored day's first half",
     "small_room": "a target holds up to 2 people, and no labelled site has its room type",
     "unlike": "no other site has a target's room type",
+    "other_room": "only sites of other room types are labelled, and they have a target's tag",
     "misspelled": "a target's room type is misspelled",
     "decibels": "every site's features are in decibels",
     "few_features": "every site has only each 7th feature",
@@ -119,8 +122,10 @@ def create_fleet(
 ) -> MemoryFleet:
     """All sites follow the case's schedule. Only `targets`, which come first, have test rows."""
     room_type = targets[0].tags["room_type"]
-    if case.condition == "unlike":
+    if case.condition in ("unlike", "other_room"):
         donors = [room for room in donors if room.tags["room_type"] != room_type]
+    if case.condition == "other_room":
+        donors = [_replace_room_type(room, room_type) for room in donors]
     elif case.condition == "misspelled":
         targets = [_replace_room_type(room, room_type + room_type[-1]) for room in targets]
     elif case.condition == "small_room":

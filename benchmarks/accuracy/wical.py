@@ -34,6 +34,8 @@ class Labelling(NamedTuple):
     label_count: int
     # 0 stands for the empty room alone.
     class_share: float = 0.6
+    # Whether those are the lowest counts, instead of random ones.
+    is_low: bool = False
 
 
 DONOR_LABELLING = Labelling(300, 1.0)
@@ -217,7 +219,8 @@ def draw_labelled_rows(
     rng: np.random.Generator, class_count: int, row_count: int, labelling: Labelling
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Return the labels, the row indices and the times, one count after another."""
-    classes = rng.permutation(class_count)[: round(labelling.class_share * class_count)]
+    size = round(labelling.class_share * class_count)
+    classes = rng.permutation(size if labelling.is_low else class_count)[:size]
     classes = classes if len(classes) else np.zeros(1, int)
     sizes = np.bincount(np.arange(labelling.label_count) % len(classes), minlength=len(classes))
     rows = np.concatenate([rng.integers(row_count - size + 1) + np.arange(size) for size in sizes])

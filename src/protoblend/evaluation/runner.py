@@ -130,6 +130,14 @@ class FleetEvaluator:
                 self._report_progress(_UPLOAD_PROGRESS + (1 - _UPLOAD_PROGRESS) * fraction)
         return self._assemble_evaluation(methods, results)
 
+    def compute_blends(self, strategy: str, site_ids: list[str]) -> dict[str, dict[int, Blend]]:
+        """Return the blends of `site_ids`, by site and by the first test row that uses them."""
+        rounds = self._prepare_rounds(self._uploads, [strategy], self.process_count)
+        return {
+            site_id: {row_index: blends[strategy] for row_index, blends in blends_by_row.items()}
+            for site_id, blends_by_row in rounds.compute_blends(site_ids).items()
+        }
+
     def sum_errors(
         self, methods: Sequence[str], sites: Mapping[int, SiteData]
     ) -> NDArray[np.int64]:
