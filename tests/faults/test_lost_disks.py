@@ -210,6 +210,20 @@ async def test_file_modes_change_on_every_node(create_cluster, node_count, state
         await load.wait_for_full_round()
 
 
+@pytest.mark.fault_matrix
+async def test_file_modes_change_at_a_restart_while_another_node_is_down(create_cluster):
+    """Kubernetes changes them at each mount of a volume with an `fsGroup`."""
+    cluster = await create_cluster()
+    async with run_load(cluster) as load:
+        name, absent_name = cluster.random.sample(cluster.names, 2)
+        with load.declare_outage():
+            await cluster.stop_nodes(absent_name, name)
+            disks.change_modes(cluster.get_data_directory(name))
+            cluster.start_nodes(name)
+        await cluster.wait_until_ready()
+        await load.wait_for_full_round()
+
+
 async def wait_for_owner_name(cluster, name):
     await wait_until(lambda: read_disk_record(cluster.get_data_directory(name)).node_name == name)
 

@@ -84,7 +84,7 @@ class DiskStateRecorder:
         Such a disk is `lost` only in memory, so it stays intact for its owner unless a quorum
         admits it for this node.
         """
-        if (owner_name := self.disk.record.node_name) in (None, self._name):
+        if (owner_name := self.disk.record.find_owner_name(self._name)) in (None, self._name):
             return None
         return f"{self.disk.directory} is the data directory of {owner_name}, not of {self._name}"
 

@@ -22,7 +22,6 @@ from protoblend.membership.etcd.members import Learner
 from protoblend.membership.etcd.process import EtcdProgram
 from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import create_test_cluster, wait_until
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Gate
 
 DAMAGE_MESSAGE = "panic: failed to open database"
@@ -338,15 +337,26 @@ async def test_another_nodes_disk_rejoins_through_a_quorum(node, start_attempt):
     assert node.disk.record.progress.disk_id != node.disk_id
 
 
-@pytest.mark.xfail(
-    reason="swapped_volumes_stop_cluster: a disk of an earlier release does not name its node",
-    raises=BrokenPromiseError,
-    strict=True,
+@pytest.mark.parametrize(
+    ("recorded_names", "is_foreign"),
+    [
+        pytest.param(["node1", "node3"], True, id="swapped"),
+        pytest.param(["node2", "node3"], False, id="own"),
+        pytest.param(["node1", "node2", "node3"], False, id="own-after-a-rejoin-from-a-copy"),
+    ],
 )
-async def test_another_nodes_disk_of_an_earlier_release_stays_intact(node):
-    records = {"node1": Progress("own"), "node2": node.disk.record.progress}
-    node.reports["node3"] = replace(node.reports["node3"], progress_by_node=records)
+async def test_a_disk_of_an_earlier_release_stays_intact_for_its_owner(
+    node, recorded_names, is_foreign
+):
+    voters = [replace(node.address, name=f"node{number}") for number in (1, 2, 3)]
+    records = {name: Progress(name) for name in recorded_names}
+    node.disk.save(replace(node.disk.record, voters=voters, progress_by_node=records))
+    if is_foreign:
+        records = {"node1": Progress("own"), "node2": node.disk.record.progress}
+        node.reports["node3"] = replace(node.reports["node3"], progress_by_node=records)
     node.admission.begin_admission.side_effect = UnavailableError("no quorum")
+    node.exit = (-9, "")
     await node.make_attempts(1)
-    with check_promise():
-        assert node.disk.load()[0] == "intact"
+    assert node.disk.load()[0] == "intact"
+    assert (node.processes == []) == is_foreign
+    assert ("data directory of node2, not" in node.supervisor.waiting_reason) == is_foreign

@@ -105,7 +105,7 @@ def decide_start(
             for other, item in suspects.items()
         ):
             return Decision(Action.START, "every aggregator answers and no disk is behind")
-    return Decision(Action.REJOIN, "the files were copied, restored or had their owner changed")
+    return Decision(Action.REJOIN, "the files were copied or restored")
 
 
 def has_lost_majority(aggregator_names: Collection[str], reports: Mapping[str, DiskReport]) -> bool:

@@ -2,7 +2,7 @@
 
 A counter rises every second. It is stored beside the segments and beside etcd's WAL, and other
 nodes keep the highest value that they have received. Each copy names a sentinel: a file whose inode
-and ctime no file copy preserves.
+and birth time no file copy preserves.
 """
 
 import contextlib
@@ -17,6 +17,13 @@ import msgspec
 from protoblend.config.node import ConfigError
 from protoblend.membership.disk.history import has_history
 from protoblend.membership.disk.reserve import write_reserved_file
+from protoblend.membership.disk.sentinels import (
+    SENTINEL_PREFIX,
+    Sentinel,
+    create_sentinel,
+    has_sentinel_inode,
+    verify_sentinel,
+)
 from protoblend.membership.etcd.database import open_database
 from protoblend.membership.etcd.versions import MinorVersion
 from protoblend.membership.etcd.wal import (
@@ -28,7 +35,7 @@ from protoblend.membership.etcd.wal import (
 )
 from protoblend.membership.etcd.witness import read_witnessed_location
 from protoblend.protocol.admin import NodeAddress
-from protoblend.runtime.files import create_directory, is_path_present, sync_path
+from protoblend.runtime.files import create_directory, is_path_present
 from protoblend.storage.segments import (
     SEGMENT_DIRECTORY,
     UNREADABLE_FILE_ERRNOS,
@@ -38,8 +45,9 @@ from protoblend.storage.segments import (
 MEMBER_DIRECTORY = "etcd/member"
 _FORMAT_VERSION = 1
 _PROGRESS_FILE = "progress"
-# A restore that skips unchanged files must find the sentinel changed too.
-_COUNTS_PER_SENTINEL = 10
+# A restore into the existing files keeps their birth times, so it must find a newer sentinel. The
+# data directory gets one with each count, and etcd's directory at this interval.
+_COUNTS_PER_MEMBER_SENTINEL = 10
 
 # `new`: has never held etcd state. `lost`: may have forgotten a vote or a write, so must rejoin.
 # `copied`: passes every check, except that a sentinel has changed. `intact`: passes all.
@@ -57,16 +65,10 @@ class Progress(msgspec.Struct, frozen=True):
         return self.disk_id != other.disk_id or self.counter < other.counter
 
 
-class _SentinelFile(msgspec.Struct, frozen=True):
-    name: str
-    inode: int
-    ctime_ns: int
-
-
 class _ProgressFile(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = _FORMAT_VERSION
     progress: Progress
-    sentinel: _SentinelFile | None = msgspec.field(default=None, name="mark")
+    sentinel: Sentinel | None = msgspec.field(default=None, name="mark")
 
 
 class _MemberFile(_ProgressFile, frozen=True):
@@ -85,6 +87,13 @@ class DiskRecord(_ProgressFile, frozen=True):
     etcd_cluster_version: MinorVersion = ()
     # The node for which the commit log admitted `disk_id`. A node before 0.3.1 omits it.
     node_name: str | None = None
+
+    def find_owner_name(self, own_name: str) -> str | None:
+        """A disk without `node_name` has recorded the progress of every voter but its own."""
+        if self.node_name is not None or own_name not in self.progress_by_node:
+            return self.node_name
+        names = {voter.name for voter in self.voters} - self.progress_by_node.keys()
+        return names.pop() if len(names) == 1 else None
 
 
 _File = TypeVar("_File", bound=_ProgressFile)
@@ -149,7 +158,7 @@ class Disk:
         if member.progress.disk_id != record.progress.disk_id or counter_difference not in (0, 1):
             return "lost", "etcd's directory and the segments are from different times"
         if not self._has_valid_sentinels():
-            return "copied", "the files were copied, restored or had their owner changed"
+            return "copied", "the files were copied or restored"
         return "intact", "the disk is intact"
 
     def is_unchanged(self) -> bool:
@@ -172,17 +181,12 @@ class Disk:
     def is_member_unchanged(self) -> bool:
         """Return whether etcd's directory is the one that was last counted, and not a copy.
 
-        Only the sentinel's inode is compared, so a `chown` of a running node does not stop it.
+        Only the sentinel's inode is compared, which `chown` keeps on every file system.
         """
         member = self._member_file
         if member is None or not self._has_content(self._member_directory, member):
             return False
-        sentinel = member.sentinel and _read_sentinel(self._member_directory / member.sentinel.name)
-        return (
-            sentinel is not None
-            and member.sentinel is not None
-            and sentinel.inode == member.sentinel.inode
-        )
+        return has_sentinel_inode(self._member_directory, member.sentinel)
 
     def _is_wal_intact(self, position: WalPosition | None) -> bool:
         with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
@@ -216,7 +220,7 @@ class Disk:
 
     def _has_valid_sentinels(self) -> bool:
         member_sentinel = self._member_file.sentinel if self._member_file else None
-        return _verify_sentinel(self.directory, self.record.sentinel) and _verify_sentinel(
+        return verify_sentinel(self.directory, self.record.sentinel) and verify_sentinel(
             self._member_directory, member_sentinel
         )
 
@@ -232,18 +236,18 @@ class Disk:
         progress = msgspec.structs.replace(record.progress, counter=record.progress.counter + 1)
         previous = self._member_file
         renew_sentinels |= (
-            progress.counter % _COUNTS_PER_SENTINEL == 0 or not self._has_valid_sentinels()
+            progress.counter % _COUNTS_PER_MEMBER_SENTINEL == 0 or not self._has_valid_sentinels()
         )
         member = _MemberFile(
             progress=progress,
-            sentinel=_create_sentinel(self._member_directory)
+            sentinel=create_sentinel(self._member_directory)
             if renew_sentinels or previous is None
             else previous.sentinel,
             wal_position=self._advance_wal_position(),
         )
         self._write_content(self._member_directory, member)
         self._member_file = member
-        sentinel = _create_sentinel(self.directory) if renew_sentinels else record.sentinel
+        sentinel = create_sentinel(self.directory)
         self.save(
             msgspec.structs.replace(record, phase="active", progress=progress, sentinel=sentinel)
         )
@@ -285,25 +289,6 @@ def _try_read_file(directory: Path, file_type: type[_File]) -> _File | None:
 def _write_file(directory: Path, content: _ProgressFile) -> None:
     body = msgspec.json.encode(content)
     write_reserved_file(directory / _PROGRESS_FILE, b"%08x %s" % (zlib.crc32(body), body))
-    for path in directory.glob("mark-*"):
+    for path in directory.glob(f"{SENTINEL_PREFIX}*"):
         if content.sentinel is None or path.name != content.sentinel.name:
             path.unlink(missing_ok=True)
-
-
-def _read_sentinel(path: Path) -> _SentinelFile | None:
-    try:
-        status = path.stat()
-    except FileNotFoundError:
-        return None
-    return _SentinelFile(path.name, status.st_ino, status.st_ctime_ns)
-
-
-def _create_sentinel(directory: Path) -> _SentinelFile | None:
-    path = directory / f"mark-{secrets.token_hex(8)}"
-    path.write_bytes(b"")
-    sync_path(path)
-    return _read_sentinel(path)
-
-
-def _verify_sentinel(directory: Path, sentinel: _SentinelFile | None) -> bool:
-    return sentinel is not None and _read_sentinel(directory / sentinel.name) == sentinel

@@ -1,12 +1,14 @@
 import errno
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
 from protoblend.config.node import ConfigError
 from protoblend.membership.disk.identity import Disk
+from tests.support.faults import disks
 
 WAL_PATH = "etcd/member/wal/0000000000000000-0000000000000000.wal"
 
@@ -62,6 +64,20 @@ def test_a_flush_that_fails_at_any_step_is_no_replaced_directory(
     assert load_status(disk.directory) == "intact"
     (disk.directory / "progress").write_bytes(old_content)
     assert not disk.is_unchanged()
+
+
+def test_a_change_of_modes_leaves_the_disk_intact(disk):
+    time.sleep(0.02)
+    disks.change_modes(disk.directory)
+    assert load_status(disk.directory) == "intact"
+
+
+def test_a_restore_into_the_existing_files_is_noticed_after_one_count(disk, tmp_path):
+    disks.copy_path(disk.directory, tmp_path / "copy")
+    disk.advance(disk.record)
+    time.sleep(0.02)
+    disks.copy_path(f"{tmp_path}/copy/.", disk.directory)
+    assert load_status(disk.directory) == "copied"
 
 
 def test_a_file_copy_is_noticed(disk, tmp_path):
