@@ -145,7 +145,8 @@ class LeadershipMonitor:
         except UnavailableError as error:
             # The successor may have died, and the majority may then need this member.
             is_own = self._find_leader_name() == leader.address.name == self._own_name
-            if is_own and self._choose_successor(self._own_name):
+            is_leading = leader.status is not None and leader.status.is_leader
+            if is_own and is_leading and self._choose_successor(self._own_name):
                 logger.warning("restarting the slow etcd member: the transfer failed: %s", error)
                 self._kill_member()
         finally:
