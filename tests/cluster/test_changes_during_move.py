@@ -14,7 +14,7 @@ def change_site(cluster, action, **tags):
     return ApiClient(cluster).call_admin("POST", "/v1/admin/sites", body)["bus"]
 
 
-def test_the_later_rotation_and_tags_count(start_cluster, new_directory, tmp_path):
+def test_the_named_cluster_counts_and_the_other_is_printed(start_cluster, new_directory, tmp_path):
     old, backup, directory = start_cluster(1), tmp_path / "old.zip", tmp_path / "moved"
     tokens = [change_site(old.cluster, "enroll", room_type="bus", hardware="ac")]
     run_cli("backup", backup, "--cluster", old.directory)
@@ -24,10 +24,12 @@ def test_the_later_rotation_and_tags_count(start_cluster, new_directory, tmp_pat
         tokens.append(change_site(old.cluster, "rotate"))
         change_site(old.cluster, "enroll", hardware="be")
         change_site(new.cluster, "enroll")
-        run_cli("restore", backup, new_directory, "--cluster", directory, "--nodes", 1)
+        result = run_cli("restore", backup, new_directory, "--cluster", directory, "--nodes", 1)
     restored = load_cluster(new_directory)
     responses = [call_until_answered(restored, t, "GET", "/v1/rounds/current") for t in tokens]
-    assert [status for status, _ in responses] == [401, 401, 200]
-    assert change_site(restored, "enroll") == tokens[-1]
+    assert [status for status, _ in responses] == [401, 200, 401]
+    assert change_site(restored, "enroll") == tokens[1]
     [site] = ApiClient(restored).call_admin("GET", "/v1/admin/sites")
-    assert (site["room_type"], site["hardware"]) == ("tram", "be")
+    assert (site["room_type"], site["hardware"]) == ("tram", "ax")
+    assert f"only {old.directory} has for the sites: bus." in result.stdout
+    assert f"room_type or hardware that {old.directory} has for: bus." in result.stdout

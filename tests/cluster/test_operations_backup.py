@@ -1,11 +1,14 @@
 """Backup, restore, and recovery from the loss of a majority."""
 
+import fcntl
 import os
 import shutil
+import subprocess
+import sys
 
 import pytest
 
-from protoblend import AsyncSiteClient, BlendExpiredError, ClusterUnavailableError, create_upload
+from protoblend import AsyncSiteClient, BlendExpiredError, create_upload
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import load_cluster
@@ -20,7 +23,6 @@ from tests.support.operations import (
     run_round,
     send_uploads,
 )
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def read_checkpoint(bundle_directory):
@@ -41,6 +43,40 @@ def assert_cluster_continues(cluster, tokens, receipts, highest_old_round):
     ] == len(tokens)
     assert call_node(cluster, tokens["bus-0"], "GET", "/v1/sites/bus-0/blend")[0] == 204
     assert run_round(cluster, tokens)[0]["round"] > highest_old_round
+
+
+def test_a_streamed_backup_outlasts_retention_and_restores(start_cluster, new_directory, tmp_path):
+    local = start_cluster(1)
+    cluster, option = local.cluster, ["--cluster", local.directory]
+    # Each round is larger than the pipe.
+    tokens = enroll_sites(cluster, 48)
+    changes = {"upload_retention_rounds": 2, "receipt_retention_rounds": 2}
+    assert call_node(cluster, cluster.admin_token, "PATCH", "/v1/admin/settings", changes)[0] == 200
+    receipts = run_round(cluster, tokens) + run_round(cluster, tokens)
+    read_descriptor, write_descriptor = os.pipe()
+    fcntl.fcntl(write_descriptor, fcntl.F_SETPIPE_SZ, 4096)
+    command = [sys.executable, "-m", "protoblend.cli", "backup", "-", *option]
+    with (
+        subprocess.Popen(command, stdout=write_descriptor, cwd=tmp_path) as process,
+        open(read_descriptor, "rb", buffering=0) as pipe,
+    ):
+        os.close(write_descriptor)
+        content = b""
+        # The first record follows the pin. The full pipe then stalls the backup.
+        while b"segments/" not in content and (chunk := pipe.read(64)):
+            content += chunk
+        for _ in range(4):
+            run_round(cluster, tokens)
+        assert process.poll() is None
+        assert len(run_cli_json("rounds", "list", *option)) == 7
+        content += pipe.read()
+    assert process.returncode == 0
+    assert not (tmp_path / "-").exists()
+    run_round(cluster, tokens)
+    assert len(run_cli_json("rounds", "list", *option)) == 3
+    (path := tmp_path / "backup.zip").write_bytes(content)
+    assert "Missing" not in run_cli("restore", path, new_directory, "--nodes", 1).stdout
+    assert_receipts_exist(load_cluster(new_directory), tokens, receipts)
 
 
 def test_restore_keeps_tokens_and_receipts_and_never_reuses_a_version(
@@ -289,11 +325,6 @@ async def test_a_poll_for_a_round_that_a_restore_has_lost_ends_at_once(
     assert poll_blend()[0] == 204
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="site_waits_for_lost_round_1: its poll has `after=0`, like that of a new site",
-)
 async def test_a_poll_for_round_1_ends_at_once_if_a_restore_has_lost_it(
     start_cluster, new_directory, tmp_path
 ):
@@ -308,7 +339,7 @@ async def test_a_poll_for_round_1_ends_at_once_if_a_restore_has_lost_it(
         local.stop()
         run_cli("restore", path, new_directory)
         assert (await client.get_current_round()).round > 1
-        with check_promise(ClusterUnavailableError), pytest.raises(BlendExpiredError):
+        with pytest.raises(BlendExpiredError):
             await client.wait_for_blend(5)
 
 

@@ -5,6 +5,7 @@ import itertools
 import secrets
 import shutil
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 from protoblend.admin import archives
 from protoblend.admin.backup import histories, restoration
@@ -13,7 +14,6 @@ from protoblend.admin.backup.recovery import recover_cluster
 from protoblend.admin.provisioning import bundles
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.site_changes import add_site_changes
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.cluster import load_cluster
@@ -38,6 +38,9 @@ class OfflineCluster:
         self.state = create_initial_state(
             RoundSettings(), membership, machine.read_time(), snapshot
         )
+        if machine.feature_level < commands.FEATURE_LEVEL_0_4_0:
+            self.state.feature_level = machine.feature_level
+            self.state.withdrawn_token_hashes, self.state.has_all_token_hashes = b"", False
         self.first_round = self.state.round
         self._store_checkpoint()
 
@@ -48,8 +51,6 @@ class OfflineCluster:
 
     def apply_command(self, command_type, audit_action, detail="", **fields):
         audit = commands.AuditRecord(self.machine.read_time(), "admin", audit_action, detail)
-        if command_type is commands.IssueTokens:
-            audit = add_site_changes(audit, fields["tokens"], fields["cohorts"])
         assert self.state.apply(command_type(audit=audit, **fields)) is None
         self.state.checkpoint_digests = {self.log_index: bytes(32)}
         self.log_index += 1
@@ -116,6 +117,8 @@ class OfflineCluster:
             get_snapshot=get_snapshot,
             list_rounds=list_rounds,
             get_records=get_records,
+            pin_retention=AsyncMock(),
+            release_retention=AsyncMock(),
         )
         path = self.machine.create_path("backup")
         asyncio.run(create_backup(client, path))
@@ -139,6 +142,8 @@ class OfflineMachine:
     def __init__(self, directory, monkeypatch):
         self.directory, self.now = directory, 1.8e9
         self.clusters, self.payloads = {}, {}
+        # Of the clusters that start from now on.
+        self.feature_level = commands.FEATURE_LEVEL
         self._numbers = itertools.count(1)
         for module in (archives, restoration):
             monkeypatch.setattr(module, "time", SimpleNamespace(time=self.read_time))
@@ -174,10 +179,15 @@ class OfflineMachine:
     def _plan_addresses(self, option):
         return option and bundles.plan_cluster([self._create_host() if option == "host" else None])
 
-    def restore_backup(self, path, named=None, addresses=None, *, trusts=False, skips=False):
+    def restore_backup(
+        self, path, named=None, addresses=None, *, trusts=False, skips=False, ignored=()
+    ):
         """`addresses` is None, or the option "nodes" or "host". Return the started cluster."""
         directory, config = self.create_path("restored"), self._plan_addresses(addresses)
-        options = RestoreOptions(config, named and named.directory, trusts, skips)
+        ignored_directories = [cluster.directory for cluster in ignored]
+        options = RestoreOptions(
+            config, named and named.directory, trusts, skips, ignored_directories
+        )
         self.restoration = restore_backup(path, directory, options)
         return self._start_cluster(directory)
 

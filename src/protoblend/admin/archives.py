@@ -11,15 +11,16 @@ Exports and backups add their own members. Archives are written with mode 0600.
 """
 
 import asyncio
+import io
 import lzma
 import re
 import time
 import zipfile
 import zlib
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import Literal, get_args
+from typing import IO, Any, Literal, get_args
 
 import msgspec
 
@@ -73,11 +74,52 @@ class ArchiveReader(zipfile.ZipFile):
             raise zipfile.BadZipFile(f"cannot read {name!r}: {error}") from None
 
 
+class _MemberBuffer(io.BytesIO):
+    """Holds the bytes after `_start_offset`, and uses the offsets of the whole archive."""
+
+    _start_offset = 0
+
+    def tell(self) -> int:
+        return self._start_offset + super().tell()
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
+        super().seek(offset - self._start_offset if whence == io.SEEK_SET else offset, whence)
+        return self.tell()
+
+    def move_content(self, stream: IO[bytes]) -> None:
+        stream.write(content := self.getvalue())
+        stream.flush()
+        self._start_offset += len(content)
+        self.truncate(super().seek(0))
+
+
+class _ArchiveWriter(zipfile.ZipFile):
+    """Writes the same bytes to a pipe as to a file.
+
+    On a pipe, `ZipFile` would omit the sizes from the local headers, which a repair follows.
+    """
+
+    def __init__(self, stream: IO[bytes]) -> None:
+        self._stream, self._buffer = stream, _MemberBuffer()
+        super().__init__(self._buffer, "w")
+
+    def writestr(self, *arguments: Any, **options: Any) -> None:
+        super().writestr(*arguments, **options)
+        self._buffer.move_content(self._stream)
+
+    def write_directory(self) -> None:
+        """End the archive. Without this call, no reader takes the stream for a complete one."""
+        self.close()
+        self._buffer.move_content(self._stream)
+
+
 @contextmanager
-def create_archive(path: Path, kind: ArchiveKind, cluster: Cluster) -> Iterator[zipfile.ZipFile]:
-    """Yield an archive that appears at `path` only once it is complete."""
-    if path.exists():
-        raise AdminError(f"{path} already exists; choose another file name")
+def create_archive(
+    target: Path | IO[bytes], kind: ArchiveKind, cluster: Cluster
+) -> Iterator[zipfile.ZipFile]:
+    """Yield an archive that writes to a stream, or appears at a path once it is complete."""
+    if isinstance(target, Path) and target.exists():
+        raise AdminError(f"{target} already exists; choose another file name")
     header = ArchiveHeader(
         format_version=FORMAT_VERSION,
         kind=kind,
@@ -85,9 +127,12 @@ def create_archive(path: Path, kind: ArchiveKind, cluster: Cluster) -> Iterator[
         created_at=time.time(),
         cluster_directory=str(cluster.directory),
     )
-    with open_atomically(path) as file, zipfile.ZipFile(file, "w") as archive:
+    with ExitStack() as stack:
+        file = stack.enter_context(open_atomically(target)) if isinstance(target, Path) else target
+        archive = stack.enter_context(_ArchiveWriter(file))
         archive.writestr(HEADER_MEMBER, msgspec.json.encode(header))
         yield archive
+        archive.write_directory()
 
 
 @contextmanager

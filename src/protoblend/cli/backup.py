@@ -1,6 +1,7 @@
 """`protoblend backup`, `restore` and `recover`."""
 
 import signal
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -10,7 +11,7 @@ import typer
 from protoblend.admin.errors import AdminError
 from protoblend.cli.cluster import PublicUrlsOption, WorkerHostsOption, print_bundles, start_cluster
 from protoblend.cli.options import CLUSTER_OPTION, ClusterOption, call_cluster
-from protoblend.cli.output import format_count, format_time, print_line
+from protoblend.cli.output import format_count, format_time, print_line, print_notice
 
 if TYPE_CHECKING:
     from protoblend.admin.backup.later_registry import LaterRegistry
@@ -27,6 +28,14 @@ FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup f
 NewDirectoryArgument = Annotated[
     Path, typer.Argument(metavar="NEW_DIR", help="The cluster directory to create.")
 ]
+IgnoredOption = Annotated[
+    list[Path] | None,
+    typer.Option(
+        "--ignore",
+        metavar="DIR",
+        help="A linked cluster that sites never used, such as a rehearsal.",
+    ),
+]
 NodeCountOption = Annotated[
     int | None,
     typer.Option("--nodes", min=1, max=7, help="Run this many aggregators here, on new ports."),
@@ -37,24 +46,43 @@ HostsOption = Annotated[
 ]
 
 
-def back_up_cluster(file: FileArgument, cluster: ClusterOption) -> None:
+def back_up_cluster(
+    file: Annotated[
+        str, typer.Argument(metavar="FILE", help="The file to create, or - for standard output.")
+    ],
+    cluster: ClusterOption,
+) -> None:
     """Save a running cluster, with its secrets, in one file."""
     from protoblend.admin.backup.backups import create_backup
 
-    backup = call_cluster(cluster, lambda client: create_backup(client, file))
-    print_line(f"Wrote {file} with {format_count(backup.closed_round_count, 'closed round')}.")
+    is_stream = Path(file) == Path("-")
+    if is_stream and sys.stdout.isatty():
+        raise AdminError("FILE is '-', but standard output is a terminal; redirect it")
+    target = sys.stdout.buffer if is_stream else Path(file)
+    name, report = ("the backup", print_notice) if is_stream else (file, print_line)
+    try:
+        backup = call_cluster(cluster, lambda client: create_backup(client, target))
+    except BrokenPipeError:
+        # Typer would exit without a message.
+        raise AdminError("the reader of standard output exited before the backup's end") from None
+    report(f"Wrote {name} with {format_count(backup.closed_round_count, 'closed round')}.")
     holder = "reachable aggregator" if backup.has_unreachable_records else "aggregator"
     for round_number in backup.lost_rounds:
-        print_line(f"Missing: round {round_number}. No {holder} holds its receipts intact.")
+        report(f"Missing: round {round_number}. No {holder} holds its receipts intact.")
     for round_number, site_ids in backup.lost_uploads.items():
-        print_line(
+        report(
             f"Missing: uploads of {format_count(len(site_ids), 'site')} in round {round_number} "
             f"({_format_items(site_ids)}). No {holder} holds an intact copy."
         )
-    print_line("It holds the CA key and the admin token, so keep it private.")
+    report("It holds the CA key and the admin token, so keep it private.")
+    if backup.expired_rounds:
+        raise AdminError(
+            f"{name} can be restored, but lacks the rounds {_format_items(backup.expired_rounds)}, "
+            "which expired before they were copied; make another backup"
+        )
     if backup.has_unreachable_records:
         raise AdminError(
-            f"{file} can be restored, but an aggregator that is down may hold the missing "
+            f"{name} can be restored, but an aggregator that is down may hold the missing "
             "records; make another backup once every aggregator answers"
         )
 
@@ -68,8 +96,8 @@ def restore_cluster(
             "--cluster",
             metavar="DIR",
             envvar=CLUSTER_OPTION.envvar,
-            help="The old cluster's directory, for the revocations and rotations since the "
-            "backup.  [default: the one that the backup was made from]",
+            help="The directory of the cluster that sites used last. Its sites, operators and "
+            "tokens are kept.  [default: the one that the backup was made from]",
         ),
     ] = None,
     trusts_backup_tokens: Annotated[
@@ -81,6 +109,7 @@ def restore_cluster(
     skips_damage: Annotated[
         bool, typer.Option("--skip-damaged", help="Restore the intact rounds of a damaged file.")
     ] = False,
+    ignored_directories: IgnoredOption = None,
     node_count: NodeCountOption = None,
     hosts: HostsOption = None,
     workers: WorkerHostsOption = None,
@@ -94,7 +123,9 @@ def restore_cluster(
 
     config = _plan_addresses(node_count, hosts, workers, public_urls)
     _interrupt_on_termination()
-    options = RestoreOptions(config, cluster, trusts_backup_tokens, skips_damage)
+    options = RestoreOptions(
+        config, cluster, trusts_backup_tokens, skips_damage, ignored_directories or ()
+    )
     _finish_restore(restore_backup(file, directory, options))
 
 
@@ -115,6 +146,7 @@ def recover_cluster(
             "--trust-survivor-tokens", help="Recover even if the disks may lack a revocation."
         ),
     ] = False,
+    ignored_directories: IgnoredOption = None,
     node_count: NodeCountOption = None,
     hosts: HostsOption = None,
     workers: WorkerHostsOption = None,
@@ -139,7 +171,12 @@ def recover_cluster(
     _interrupt_on_termination()
     _finish_restore(
         recovery.recover_cluster(
-            old_cluster, survivors or [], directory, config, trusts_tokens=trusts_tokens
+            old_cluster,
+            survivors or [],
+            directory,
+            config,
+            trusts_tokens=trusts_tokens,
+            ignored_directories=ignored_directories or (),
         )
     )
 
@@ -175,24 +212,20 @@ def _format_items(items: Sequence[object]) -> str:
 def _describe_credentials(later: "LaterRegistry") -> list[str]:
     from protoblend.admin.backup.survivors import get_change_time
 
-    warnings = [f"Warning: {item}." for item in later.omissions]
-    if later.doubtful_site_ids:
-        warnings.append(
-            "Warning: the order of two clusters' changes is uncertain, as after a wrong clock, so "
-            f"the tokens of these sites are revoked: {', '.join(later.doubtful_site_ids)}. Run "
-            "`protoblend sites enroll` for each that should have a token."
-        )
-    if not later.is_complete or later.omissions:
-        return [*warnings, _UNKNOWN_CHANGES_NOTE]
-    sources = [
-        f"the running cluster in {history.cluster.directory}"
-        if history.source == "running"
-        else f"the disks in {history.cluster.directory} (last changed at "
-        f"{format_time(get_change_time(history.registry))})"
-        for history in later.merged
-        if history.source is not None
+    named = later.named
+    source = f"the running cluster in {named.cluster.directory}"
+    if named.source != "running":
+        changed_at = format_time(get_change_time(named.registry))
+        kind = "disks in" if named.source else "newest known state of"
+        source = f"the {kind} {named.cluster.directory} (last changed at {changed_at})"
+    if later.is_complete and not later.conflicts:
+        return [f"Sites, operators and tokens are current, from {source}.", *later.differences]
+    return [
+        f"Sites, operators and tokens are from {source}.",
+        *later.differences,
+        *(f"Warning: {item}." for item in later.conflicts),
+        _UNKNOWN_CHANGES_NOTE,
     ]
-    return [f"Sites, operators and tokens are current, from {' and '.join(sources)}.", *warnings]
 
 
 def _finish_restore(restoration: "Restoration") -> None:
@@ -214,7 +247,7 @@ def _finish_restore(restoration: "Restoration") -> None:
     for line in [*_describe_credentials(restoration.later), *restoration.notes]:
         print_line(line)
     print_line("Sites keep their last blend until the next close. Round numbers jump ahead.")
-    if any(history.source == "running" for history in restoration.later.current):
+    if any(history.source == "running" for history in restoration.later.replaced):
         print_line("The old cluster still runs. Stop it for good before sites use the new one.")
     else:
         print_line("Never start a node of the old cluster again.")

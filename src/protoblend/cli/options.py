@@ -1,8 +1,9 @@
 """Options and helpers that several commands share."""
 
+import functools
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
@@ -18,9 +19,32 @@ ClusterOption = Annotated[Path, CLUSTER_OPTION]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON and nothing else.")]
 
 
+class _CommandGroup(typer.Typer):
+    """Refuses `-` for every `Path` parameter. One that accepts it for a stream is a `str`."""
+
+    def command(self, *arguments: Any, **options: Any) -> Callable[[Any], Any]:
+        register = super().command(*arguments, **options)
+
+        def register_checked(function: Callable[..., object]) -> Callable[..., object]:
+            @functools.wraps(function)
+            def run_checked(**values: object) -> object:
+                for value in values.values():
+                    if Path("-") in (value if isinstance(value, list) else [value]):
+                        raise typer.BadParameter(
+                            "'-' is not a path here: this parameter needs the name of a file or "
+                            "directory, and cannot use standard input or output"
+                        )
+                return function(**values)
+
+            register(run_checked)
+            return function
+
+        return register_checked
+
+
 def create_group(help_text: str) -> typer.Typer:
     """Return a command group whose help and errors are plain text."""
-    return typer.Typer(
+    return _CommandGroup(
         help=help_text,
         no_args_is_help=True,
         add_completion=False,

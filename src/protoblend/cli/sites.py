@@ -139,6 +139,12 @@ def rotate_tokens(
         str | None,
         typer.Option(metavar="OPERATOR", help="Every site whose token that operator may have."),
     ] = None,
+    keep_uploads: Annotated[
+        bool,
+        typer.Option(
+            "--keep-uploads", help="Withdraw no upload. Use it only if no old token has leaked."
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Print new tokens for sites, and withdraw their old tokens and uploads."""
@@ -154,7 +160,10 @@ def rotate_tokens(
         if not (all_ids := [site.site_id for site in sites]):
             raise AdminError(f"no valid site token was shown to operator {shown_to!r}")
     tokens = call_cluster(
-        cluster, lambda client: client.change_sites(all_ids, "rotate", rotated_for=shown_to)
+        cluster,
+        lambda client: client.change_sites(
+            all_ids, "rotate", rotated_for=shown_to, keep_uploads=keep_uploads
+        ),
     )
     _print_tokens(tokens, as_json)
     if shown_to is not None:

@@ -52,8 +52,6 @@ class AuditRecord(AuditEntry, frozen=True, omit_defaults=True):
 
     # Level 3: a long `detail` in zlib format, in place of that field.
     compressed_detail: bytes = b""
-    # Level 4, for an enrollment or a rotation. See site_changes.py.
-    site_changes: bytes = b""
 
     def decode_entry(self) -> AuditEntry:
         data = self.compressed_detail

@@ -82,6 +82,8 @@ class Registry(msgspec.Struct, kw_only=True):
     withdrawn_token_hashes: bytes = b""
     # False if a token may have been withdrawn below level 5, so that its hash is missing.
     has_all_token_hashes: bool = False
+    # Digests of other clusters' audit entries, whose withdrawals a restore has already applied.
+    applied_entry_digests: set[bytes] = set()
 
     def get_cohort(self, site_id: str) -> Cohort:
         return self.cohorts[self.sites.get(site_id, _UNKNOWN_SITE).cohort_index]

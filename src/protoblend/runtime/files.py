@@ -62,6 +62,14 @@ def _create_temporary_file(path: Path) -> tuple[int, str]:
         os.close(descriptor)
 
 
+def _set_mode(descriptor: int, mode: int, path: Path) -> None:
+    try:
+        os.fchmod(descriptor, mode)
+    except OSError as error:
+        reason = f"its file system refuses to set the mode {mode:04o} (fchmod: {error.strerror})"
+        raise OSError(error.errno, reason, str(path)) from None
+
+
 @contextmanager
 def open_atomically(
     path: Path, mode: int = SECRET_MODE, *, is_durable: bool = True
@@ -74,9 +82,9 @@ def open_atomically(
     descriptor, temporary_name = _create_temporary_file(path)
     try:
         with open(descriptor, "w+b") as file:
+            _set_mode(descriptor, mode, path)
             yield file
             file.flush()
-            os.fchmod(descriptor, mode)
             if is_durable:
                 os.fsync(descriptor)
             os.replace(temporary_name, path)

@@ -16,7 +16,6 @@ from protoblend.admin.verification import verify_export
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.outcomes import Period, Shortlists, Tally
-from protoblend.commit_log.site_changes import add_site_changes, decode_site_changes
 from protoblend.commit_log.snapshots import decode_state, encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import uploads
@@ -161,23 +160,6 @@ def check_checkpoint(payload):
     return False
 
 
-SITE_ENTRY = add_site_changes(
-    COMMANDS[2].audit, COMMANDS[2].tokens, {"tram-with-a-long-name": Cohort("tram", "")}
-)
-
-
-def check_site_changes(content):
-    """The checksum refuses nearly every mutation, so `content` is also tried compressed."""
-    results = [
-        decode_site_changes(msgspec.structs.replace(SITE_ENTRY, site_changes=candidate))
-        for candidate in (content, zlib.compress(content))
-    ]
-    for changes in filter(None, results):
-        assert "bus-1" in changes
-        assert all(isinstance(key, str) and 0 <= flags < 256 for key, flags in changes.items())
-    return any(results)
-
-
 def check_segment_range(content):
     """The reported size covers exactly the returned payloads."""
     payloads, size_bytes = split_records(content)
@@ -260,8 +242,5 @@ TARGETS = {
         check_manifest,
     ),
     "command": Target(list(map(commands.encode_command, COMMANDS)), check_command),
-    "site-changes": Target(
-        [SITE_ENTRY.site_changes, zlib.decompress(SITE_ENTRY.site_changes)], check_site_changes
-    ),
     "checkpoint": Target([encode_state(create_state(COMMANDS))], check_checkpoint),
 }

@@ -387,11 +387,6 @@ async def test_reset_that_keeps_labels_keeps_no_blend_of_other_tags(cluster, cre
     assert create_site(tags=tags).can_predict == (tags == BUS_TAGS)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="unrelated_withdrawal_in_restore_drops_blend: it voids the blends of every site",
-)
 def test_restore_after_an_unrelated_revocation_does_not_stop_a_site_whose_peers_are_offline(
     tmp_path, monkeypatch
 ):
@@ -421,6 +416,4 @@ def test_restore_after_an_unrelated_revocation_does_not_stop_a_site_whose_peers_
         peer.add_samples(10 + draw_features(LABELS, index, 8), LABELS)
         bus_uploads[f"bus-{index}"] = peer.build_upload(BUS_TAGS)
     assert can_predict_after_restore(is_revoked=False)
-    can_predict = can_predict_after_restore(is_revoked=True)
-    with check_promise():
-        assert can_predict
+    assert can_predict_after_restore(is_revoked=True)

@@ -9,16 +9,16 @@ import functools
 import itertools
 import os
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple
 
 import msgspec
 
 from protoblend.admin import archives
-from protoblend.admin.backup.download import RoundDownload
-from protoblend.admin.backup.histories import BackupState, HistoryReader, Relation
-from protoblend.admin.backup.later_registry import find_later_registry
+from protoblend.admin.backup.download import RetentionPin, RoundDownload
+from protoblend.admin.backup.histories import BackupState, HistoryReader
+from protoblend.admin.backup.later_registry import build_later_registry
 from protoblend.admin.backup.lineage import has_same_authority
 from protoblend.admin.backup.members import (
     CLUSTER_PREFIX,
@@ -65,6 +65,8 @@ class Backup(NamedTuple):
     lost_uploads: dict[int, list[str]]
     # Whether an aggregator that did not answer may hold some of those.
     has_unreachable_records: bool
+    # Rounds that expired before their copy, although the backup has an older one.
+    expired_rounds: list[int]
 
 
 class RestoreOptions(NamedTuple):
@@ -74,19 +76,22 @@ class RestoreOptions(NamedTuple):
     cluster_directory: Path | None = None
     trusts_backup_tokens: bool = False
     skips_damage: bool = False
+    # The directories of linked clusters that sites have never used.
+    ignored_directories: Sequence[Path] = ()
 
 
-async def create_backup(client: AdminClient, path: Path) -> Backup:
-    """Write a backup to `path` while the cluster runs. It leaves out only what is lost."""
+async def create_backup(client: AdminClient, target: Path | IO[bytes]) -> Backup:
+    """Write a backup to `target` while the cluster runs. It leaves out only what is lost."""
     cluster = client.cluster
-    with archives.create_archive(path, "backup", cluster) as archive:
+    with archives.create_archive(target, "backup", cluster) as archive:
         for name, source in _list_cluster_files(cluster).items():
             archive.writestr(CLUSTER_PREFIX + name, source.read_bytes())
-        state = decode_saved_state(await client.get_snapshot())
-        download = RoundDownload(client, archive, state)
-        await download.copy_rounds()
-        # A round that expired during the backup is not reported as lost.
-        states = {summary.round: summary.state for summary in await client.list_rounds()}
+        async with RetentionPin(client) as pin:
+            state = decode_saved_state(await client.get_snapshot())
+            download = RoundDownload(client, archive, state, pin)
+            await download.copy_rounds()
+            states = {summary.round: summary.state for summary in await client.list_rounds()}
+        # Rounds still expire below feature level 5, and during a stall that outlasts the pin.
         lost_rounds = [number for number in download.lost_rounds if number in states]
         lost_uploads = {
             n: ids for n, ids in download.lost_uploads.items() if states.get(n) == "closed"
@@ -103,6 +108,7 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
         lost_rounds,
         lost_uploads,
         download.has_unreachable_records and bool(lost_rounds or lost_uploads),
+        sorted(missed_rounds.intersection(state.closed_rounds)),
     )
 
 
@@ -125,11 +131,10 @@ def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Rest
                     os.chmod(archive.extract(name, scratch_directory), SECRET_MODE)
         backup_directory = scratch_directory / CLUSTER_PREFIX
         state = read_state(archive)
-        reader = HistoryReader(
-            scratch_directory, BackupState(header.cluster_id, state, header.created_at)
-        )
+        backup = BackupState(header.cluster_id, state)
+        reader = HistoryReader(scratch_directory, options.ignored_directories, backup)
         _read_old_clusters(reader, header, backup_directory, options.cluster_directory)
-        later = find_later_registry(reader)
+        later = build_later_registry(reader)
         if not options.trusts_backup_tokens:
             later.require_every_change(
                 "cannot find every revocation and rotation that was made after the backup, so "
@@ -141,7 +146,7 @@ def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Rest
         batches = _read_records(archive, state, options.skips_damage)
         source = RestoreSource(state, header.created_at, batches, later, backup_directory)
         restoration = create_restored_cluster(source, directory, options.config, scratch_directory)
-        restoration.notes.extend(item for history in later.current for item in history.log_failures)
+        restoration.notes.extend(later.named.log_failures)
         return restoration
 
 
@@ -173,10 +178,9 @@ def _read_old_clusters(
         cluster = origin or _load_backup_cluster(backup_directory)
     elif not is_related(cluster := load_cluster(cluster_directory)):
         raise AdminError(f"{cluster.directory} is not the cluster that the backup was made of")
-    reader.read_relatives(cluster, Relation.CURRENT)
+    reader.read_named_cluster(cluster)
     if origin is not None and origin.config.cluster_id == header.cluster_id:
-        relation = reader.relations.get(header.cluster_id, Relation.EARLIER)
-        reader.read_relatives(origin, max(relation, Relation.EARLIER))
+        reader.read_earlier_cluster(origin)
 
 
 def _has_admin_token(cluster: Cluster, state: ClusterState) -> bool:

@@ -1,24 +1,55 @@
 """Copies the rounds of a running cluster into a backup, one manifest at a time."""
 
 import contextlib
+import secrets
+import time
 import zipfile
+from typing import Self
 
 import msgspec
 
 from protoblend.admin import archives
 from protoblend.admin.client.api import AdminClient
 from protoblend.commit_log.state import ClosedRound, ClusterState
-from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.admin import RETENTION_PIN_SECONDS
+from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.protocol.rounds import Manifest, PayloadKey
 from protoblend.replication.retention import get_oldest_manifest_round, list_payload_segments
 from protoblend.storage.parts import list_part_digests, read_stored_payload
 from protoblend.storage.segments import SegmentKey
 
+_PIN_RENEWAL_SECONDS = RETENTION_PIN_SECONDS / 15
+
+
+class RetentionPin:
+    """An async context manager. Only progress renews the pin, so a stalled backup loses it."""
+
+    def __init__(self, client: AdminClient) -> None:
+        self._client, self._pin_id = client, secrets.token_hex(12)
+        self._renewal_time = 0.0
+
+    async def __aenter__(self) -> Self:
+        self._renewal_time = time.monotonic()
+        await self._client.pin_retention(self._pin_id)
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        # The pin also ends by itself.
+        with contextlib.suppress(ProblemError):
+            await self._client.release_retention(self._pin_id)
+
+    async def renew_if_due(self) -> None:
+        if time.monotonic() - self._renewal_time >= _PIN_RENEWAL_SECONDS:
+            self._renewal_time = time.monotonic()
+            await self._client.pin_retention(self._pin_id)
+
 
 class RoundDownload:
     """Each record is copied once, in the form in which the cluster stores it."""
 
-    def __init__(self, client: AdminClient, archive: zipfile.ZipFile, state: ClusterState) -> None:
+    def __init__(
+        self, client: AdminClient, archive: zipfile.ZipFile, state: ClusterState, pin: RetentionPin
+    ) -> None:
         # Rounds whose receipts no aggregator holds.
         self.lost_rounds: list[int] = []
         # The sites with an upload that no aggregator holds, by round.
@@ -28,6 +59,7 @@ class RoundDownload:
         self._client = client
         self._archive = archive
         self._state = state
+        self._pin = pin
         self._copied_keys: set[SegmentKey] = set()
         self._unlisted_rounds: set[int] = set()
         self._unlisted_keys: set[PayloadKey] = set()
@@ -54,6 +86,7 @@ class RoundDownload:
 
     async def _get_records(self, key: SegmentKey, digests: list[bytes]) -> list[bytes]:
         """Only the first unreachable record waits for the client's retries."""
+        await self._pin.renew_if_due()
         if not self.has_unreachable_records:
             with contextlib.suppress(UnavailableError):
                 return await self._client.get_records(key, digests)

@@ -7,22 +7,17 @@ disks, because a node stores a checkpoint before it confirms one. Any other sour
 import asyncio
 import contextlib
 import dataclasses
-import enum
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 from protoblend.admin.backup import lineage
 from protoblend.admin.backup.lineage import Link
-from protoblend.admin.backup.survivors import (
-    Disks,
-    decode_saved_state,
-    get_change_time,
-    read_disks,
-)
+from protoblend.admin.backup.survivors import Disks, decode_saved_state, read_disks
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.saved_registry import SavedRegistry, load_saved_registry, save_registry
 from protoblend.admin.client.status import collect_status
+from protoblend.admin.errors import AdminError
 from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import Cluster
@@ -30,24 +25,9 @@ from protoblend.errors import ExpectedError
 from protoblend.protocol.errors import ProblemError
 
 
-class Relation(enum.IntEnum):
-    """How a cluster's credentials count. A successor's relation is never below its source's."""
-
-    # The named cluster, or one that replaced it. Each of its changes must be found.
-    CURRENT = 0
-    # It served the sites before the named cluster did. Its changes count if they are found.
-    EARLIER = 1
-    # A copy at other addresses, which sites may or may not use.
-    UNDECIDED = 2
-    # Only its round numbers count.
-    UNUSED = 3
-
-
 class BackupState(NamedTuple):
     cluster_id: str
     state: ClusterState
-    # In Unix seconds.
-    created_at: float
 
 
 class History(NamedTuple):
@@ -56,9 +36,6 @@ class History(NamedTuple):
     registry: Registry
     # None if no source is known to have every change.
     source: Literal["running", "disks"] | None
-    # The last Unix time at which the cluster is known to have run.
-    active_at: float
-    relation: Relation = Relation.UNUSED
     # As in `Disks`.
     log_failures: Sequence[str] = ()
 
@@ -66,76 +43,89 @@ class History(NamedTuple):
     def progress(self) -> int:
         return self.registry.revision + get_highest_round(self.registry)
 
-    def has_run_since(self, link: Link) -> bool:
-        """Return whether the cluster is known to have run after that successor was created."""
-        return (
-            self.source == "running"
-            or self.active_at > link.created_at
-            or (link.source_progress is not None and self.progress > link.source_progress)
-        )
+
+class Successor(NamedTuple):
+    """A cluster that was restored from the named one, directly or through others."""
+
+    link: Link
+    # None if its directory is gone.
+    history: History | None
+    # Whether sites may use it, although some of its changes may not have been read.
+    is_unknown: bool
 
 
 @dataclasses.dataclass
 class HistoryReader:
     scratch_directory: Path
+    ignored_directories: Sequence[Path] = ()
     backup: BackupState | None = None
-    # The named cluster comes first.
-    histories: list[History] = dataclasses.field(default_factory=list)
-    # The directories of successors whose changes count, but are not sure to be found.
-    unknown_directories: list[str] = dataclasses.field(default_factory=list)
-    # The relation of each successor by its `cluster_id`, also if its directory is gone.
-    relations: dict[str | None, Relation] = dataclasses.field(default_factory=dict)
-    # Of every cluster that was read.
+    named: History = dataclasses.field(init=False)
+    successors: list[Successor] = dataclasses.field(default_factory=list)
+    # The clusters that served the sites before the named one.
+    earlier: list[History] = dataclasses.field(default_factory=list)
+    # The `cluster_id` of each linked cluster in `ignored_directories`.
+    ignored_ids: dict[Path, str | None] = dataclasses.field(default_factory=dict)
+    # Of every linked cluster, also an ignored one.
     highest_round: int = 0
+    _histories: dict[Path, History] = dataclasses.field(default_factory=dict)
 
-    def read_relatives(
-        self, cluster: Cluster, relation: Relation, disks: Disks | None = None
-    ) -> None:
-        """Read `cluster`, its successors and then its predecessors, unless that is done."""
-        if self._find_history(cluster) is not None:
-            return
-        self._add_history(self._read_history(cluster, disks), relation)
+    def read_named_cluster(self, cluster: Cluster, disks: Disks | None = None) -> None:
+        """Read `cluster`, its successors and its predecessors."""
+        self.named = self._read_history(cluster, disks)
+        self._read_successors(self.named, is_later=True)
+        self._read_predecessors(cluster)
+
+    def read_earlier_cluster(self, cluster: Cluster) -> None:
+        if cluster.directory not in self._histories:
+            history = self._read_history(cluster, None)
+            if not self._is_ignored(cluster.directory, cluster.config.cluster_id):
+                self.earlier.append(history)
+            self._read_predecessors(cluster)
+            self._read_successors(history, is_later=False)
+
+    def require_linked_ignored_directories(self) -> None:
+        for directory in self.ignored_directories:
+            if directory.resolve() not in self.ignored_ids:
+                raise AdminError(
+                    f"--ignore {directory} is not among the other clusters that are linked to "
+                    f"{self.named.cluster.directory}"
+                )
+
+    def _is_ignored(self, directory: Path, cluster_id: str | None) -> bool:
+        if directory.resolve() in (item.resolve() for item in self.ignored_directories):
+            self.ignored_ids[directory.resolve()] = cluster_id
+        return directory.resolve() in self.ignored_ids
+
+    def _read_predecessors(self, cluster: Cluster) -> None:
         for link in lineage.list_predecessors(cluster.directory):
             if predecessor := lineage.load_linked_cluster(cluster, link):
-                self.read_relatives(predecessor, max(relation, Relation.EARLIER))
+                self.read_earlier_cluster(predecessor)
 
-    def _find_history(self, cluster: Cluster) -> History | None:
-        return next((h for h in self.histories if h.cluster.directory == cluster.directory), None)
-
-    def _add_history(self, history: History, relation: Relation) -> None:
-        """Add `history` and those of its successors."""
-        self.histories.append(history._replace(relation=relation))
-        self.relations[history.cluster.config.cluster_id] = relation
-        unknown_directories: list[str] = []
-        for link in lineage.list_successors(history.cluster.directory):
+    def _read_successors(self, source: History, *, is_later: bool) -> None:
+        """`is_later` says that `source` is the named cluster, or one of its `successors`."""
+        for link in lineage.list_successors(source.cluster.directory):
             self.highest_round = max(self.highest_round, link.first_round)
-            successor = None
-            if cluster := lineage.load_linked_cluster(history.cluster, link):
-                successor = self._find_history(cluster) or self._read_history(cluster, None)
-                if link.cluster_id is None:
-                    link.has_old_url = lineage.has_shared_url(cluster, history.cluster)
-                    link.is_rehearsal = cluster.config.is_local and not link.has_old_url
-            elif link.is_pending:
+            cluster = lineage.load_linked_cluster(source.cluster, link)
+            is_ignored = self._is_ignored(Path(link.directory), link.cluster_id)
+            if cluster.directory in self._histories if cluster else link.is_pending:
                 continue
-            successor_relation = max(relation, _classify_successor(history, link, successor))
-            if successor_relation is Relation.UNDECIDED and relation is Relation.EARLIER:
-                successor_relation = Relation.UNUSED
-            self.relations.setdefault(link.cluster_id, successor_relation)
-            if successor is not None and self._find_history(successor.cluster) is None:
-                self._add_history(successor, successor_relation)
-            if successor_relation is Relation.CURRENT:
-                # Its restore has kept the changes of the earlier successors, or was told not to.
-                unknown_directories.clear()
-            is_known = successor is not None and successor.source is not None
-            if relation is Relation.CURRENT and not is_known and _may_be_in_use(history, link):
-                unknown_directories.append(link.directory)
-        self.unknown_directories += unknown_directories
+            if cluster and link.cluster_id is None:
+                link.has_old_url = lineage.has_shared_url(cluster, source.cluster)
+                link.is_rehearsal = cluster.config.is_local and not link.has_old_url
+            history = self._read_history(cluster, None) if cluster else None
+            if is_later and not is_ignored:
+                is_read = history is not None and history.source is not None
+                is_unknown = not is_read and _may_be_in_use(source, link)
+                self.successors.append(Successor(link, history, is_unknown))
+            elif history and link.has_old_url and not link.was_source_running and not is_ignored:
+                self.earlier.append(history)
+            if history:
+                self._read_successors(history, is_later=is_later and not is_ignored)
 
     def _read_history(self, cluster: Cluster, disks: Disks | None) -> History:
-        backup = self.backup
-        if backup is not None and backup.cluster_id != cluster.config.cluster_id:
-            backup = None
-        registries: list[ClusterState | SavedRegistry] = [backup.state] if backup else []
+        registries: list[ClusterState | SavedRegistry] = []
+        if self.backup is not None and self.backup.cluster_id == cluster.config.cluster_id:
+            registries.append(self.backup.state)
         source: Literal["running", "disks"] | None = None
         try:
             if disks is None and (snapshot := asyncio.run(_request_snapshot(cluster))) is not None:
@@ -151,7 +141,7 @@ class HistoryReader:
                 registries += filter(None, [load_saved_registry(cluster.directory)])
         except (ExpectedError, OSError):
             # A damaged directory counts as a lost one, unless the operator has named it.
-            if not self.histories:
+            if not self._histories:
                 raise
             disks = None
         # Only the registries of one cluster are ordered. The saved one lacks most site keys.
@@ -164,9 +154,9 @@ class HistoryReader:
         if disks is not None and disks.has_every_revocation(registry, recorded_index):
             source = "disks"
         self.highest_round = max([self.highest_round, *map(get_highest_round, registries)])
-        active_at = max([backup.created_at if backup else 0.0, *map(get_change_time, registries)])
-        log_failures = disks.log_failures if disks else ()
-        return History(cluster, registry, source, active_at, log_failures=log_failures)
+        history = History(cluster, registry, source, disks.log_failures if disks else ())
+        self._histories[cluster.directory] = history
+        return history
 
 
 def get_highest_round(registry: Registry) -> int:
@@ -177,27 +167,13 @@ def get_highest_round(registry: Registry) -> int:
 
 def _may_be_in_use(source: History, link: Link) -> bool:
     """Return whether sites may have left `source` for that successor."""
+    if source.source == "running":
+        return False
+    has_run_since = link.source_progress is not None and source.progress > link.source_progress
     if link.is_rehearsal:
-        return not (link.was_source_running or source.has_run_since(link))
+        return not (link.was_source_running or has_run_since)
     # During a move to other addresses, both clusters run.
-    if link.was_source_running or not link.has_old_url:
-        return source.source != "running"
-    return not source.has_run_since(link)
-
-
-def _classify_successor(source: History, link: Link, successor: History | None) -> Relation:
-    """Return the relation of a successor of a current cluster."""
-    has_run_since = source.has_run_since(link)
-    # A copy can have the public URL of a source that keeps serving it.
-    has_taken_over = link.has_old_url and not (link.was_source_running and has_run_since)
-    if has_taken_over or not (link.is_rehearsal or link.was_source_running or has_run_since):
-        return Relation.CURRENT
-    # Sites may have moved to a rehearsal that was still changed after the source had stopped.
-    entries = successor.registry.audit_log[-1:] if successor else []
-    has_ended = source.source == "running" or all(e.time <= source.active_at for e in entries)
-    return (
-        Relation.UNUSED if link.is_rehearsal and has_run_since and has_ended else Relation.UNDECIDED
-    )
+    return link.was_source_running or not link.has_old_url or not has_run_since
 
 
 async def _request_snapshot(cluster: Cluster) -> bytes | None:

@@ -1,102 +1,240 @@
-"""Decides which sites, operators and tokens a restored or recovered cluster starts with."""
+"""Decides which sites, operators and tokens a restored or recovered cluster starts with.
 
+They are those of the named cluster, without the tokens that any source has withdrawn. Every other
+difference is reported. See journal/restore-sources.md.
+"""
+
+import copy
+import functools
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from protoblend.admin.backup.histories import History, HistoryReader, Relation, get_highest_round
-from protoblend.admin.backup.old_divergence import (
-    can_compare_audit_logs,
-    describe_differences,
-    is_taken_over,
-)
-from protoblend.admin.backup.registry_merge import (
-    copy_registry,
-    list_missing_changes,
-    merge_registry,
-    revoke_withdrawn_tokens,
+from msgspec.structs import replace
+
+from protoblend.admin.backup.histories import History, HistoryReader, get_highest_round
+from protoblend.admin.backup.lineage import Link
+from protoblend.admin.backup.withdrawn_tokens import (
+    TokenHolders,
+    find_recorded_withdrawals,
+    find_unshared_tokens,
+    find_withdrawn_tokens,
+    list_own_entries,
+    list_token_hashes,
+    list_unapplied_removals,
+    split_token_hashes,
 )
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.registry import Registry
+from protoblend.protocol.tokens import ADMIN_NAME
+
+
+class Source(NamedTuple):
+    """A registry besides the named cluster's."""
+
+    name: str
+    registry: Registry
+    # Set if its cluster was restored from the named one, so that sites may have moved there.
+    link: Link | None = None
 
 
 class LaterRegistry(NamedTuple):
     registry: Registry
-    # The named cluster, and then those that have replaced it.
-    current: list[History]
-    # Every cluster whose changes count.
-    merged: list[History]
-    # Whether every change of the `current` clusters was found.
-    is_complete: bool
-    # Changes that were found, but are not in `registry`.
-    omissions: list[str]
+    named: History
+    # Who had a token in the named cluster, and has none in `registry`.
+    withdrawn: TokenHolders
+    # The other clusters whose withdrawals count.
+    others: list[History]
+    # The named cluster, and its successors except for rehearsals.
+    replaced: list[History]
+    # Why the operator must decide, in clauses that name the options.
+    conflicts: list[str]
+    # Sentences on each difference between `registry` and a source.
+    differences: list[str]
+    # Whether the named cluster has voided every blend that may contain a withdrawn site.
+    keeps_blends: bool
     # Of every cluster that was read, and of the backup.
     highest_round: int
-    # The sites whose tokens a merge has revoked, because it could not order their changes.
-    doubtful_site_ids: list[str]
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether every change of the named cluster was found."""
+        return self.named.source is not None
 
     def require_every_change(self, incomplete_reason: str, trust_option: str) -> None:
-        """Raises `AdminError` if a withdrawn token could work again."""
-        if reasons := [*([] if self.is_complete else [incomplete_reason]), *self.omissions]:
+        """Raises `AdminError` if a withdrawn token could work again, or a valid one be lost."""
+        if reasons := [*([] if self.is_complete else [incomplete_reason]), *self.conflicts]:
             raise AdminError(
                 f"{'; '.join(reasons)}; or pass {trust_option} and repeat those changes"
             )
 
 
-def find_later_registry(reader: HistoryReader) -> LaterRegistry:
-    """Merge the changes of the clusters that sites have used, and those of the backup."""
-    named, backup = reader.histories[0], reader.backup
-    merged = [history for history in reader.histories if history.relation <= Relation.EARLIER]
-    registry = copy_registry(named.registry)
-    omissions = [
-        f"{directory} was restored from this cluster, but its later changes cannot all be read; "
-        "if sites used it, pass its present directory as --cluster"
-        for directory in reader.unknown_directories
+def build_later_registry(reader: HistoryReader) -> LaterRegistry:
+    reader.require_linked_ignored_directories()
+    named, sources = reader.named, _list_sources(reader)
+    # A named cluster of which nothing could be read must not empty the registry.
+    base = named.registry
+    if not (base.sites or base.revision) and named.source is None and reader.backup:
+        base = reader.backup.state
+    registry, conflicts, differences = unite_withdrawals(base, sources)
+    conflicts += [
+        f"{item.link.directory} was restored from this cluster, but its later changes cannot all "
+        f"be read; {_describe_choice(item.link)}"
+        for item in reader.successors
+        if item.is_unknown
     ]
-    doubtful_ids: set[str] = set()
-
-    def merge_changes(name: object, other: Registry, is_included: bool) -> None:
-        """`is_included` says that `registry` is known to have every change of `other`."""
-        if not can_compare_audit_logs(registry, other):
-            if is_included:
-                return
-            if names := describe_differences(registry, other):
-                omissions.append(
-                    f"{named.cluster.directory} and {name} diverged before the oldest audit entry, "
-                    f"so it is unknown which of them has withdrawn {names}; if sites used another "
-                    "cluster last, pass its directory as --cluster"
-                )
-            revoke_withdrawn_tokens(registry, other)
-        result = merge_registry(registry, other)
-        doubtful_ids.update(result.doubtful_site_ids)
-        if commands := [f"`{item}`" for item in dict.fromkeys(result.lost_commands)]:
-            omissions.append(
-                f"operators were changed both in {named.cluster.directory} and in {name}, so "
-                f"these commands must be run again: {', '.join(commands)}"
-            )
-
-    def check_copy(name: object, other: Registry) -> None:
-        if list_missing_changes(registry, other):
-            omissions.append(
-                f"sites or operators were changed in {name}, a copy at other addresses; if sites "
-                "use that copy, pass its directory as --cluster"
-            )
-
-    for index, history in enumerate(merged[1:], 1):
-        is_included = is_taken_over(history, merged[:index])
-        merge_changes(history.cluster.directory, history.registry, is_included)
-    if backup is not None:
-        if reader.relations.get(backup.cluster_id, Relation.EARLIER) > Relation.EARLIER:
-            check_copy("the cluster that the backup was made of", backup.state)
-        is_included = any(item.cluster.config.cluster_id == backup.cluster_id for item in merged)
-        merge_changes("the backup", backup.state, is_included)
-    for history in reader.histories:
-        if history.relation is Relation.UNDECIDED:
-            check_copy(history.cluster.directory, history.registry)
+    successors = [(item.link, item.history) for item in reader.successors if item.history]
     return LaterRegistry(
         registry,
-        [history for history in merged if history.relation is Relation.CURRENT],
-        merged,
-        named.source is not None,
-        omissions,
-        max(reader.highest_round, get_highest_round(backup.state) if backup else 0),
-        sorted(key for key in doubtful_ids & registry.sites.keys() if not registry.has_token(key)),
+        named,
+        find_unshared_tokens(base, registry),
+        [*(history for _, history in successors), *reader.earlier],
+        [named, *(history for link, history in successors if not link.is_rehearsal)],
+        conflicts,
+        differences,
+        keeps_blends=named.source is not None
+        and not (conflicts or differences)
+        and all(_is_included(source.registry, base) for source in sources if _has_served(source)),
+        highest_round=max(
+            [reader.highest_round, *(get_highest_round(s.registry) for s in sources)]
+        ),
     )
+
+
+def unite_withdrawals(
+    base: Registry, sources: list[Source]
+) -> tuple[Registry, list[str], list[str]]:
+    """Return `base` without the withdrawn tokens, with the conflicts and the differences."""
+    registry = Registry(
+        **{key: copy.copy(getattr(base, key)) for key in Registry.__struct_fields__}
+    )
+    registries = [base, *(source.registry for source in sources)]
+    hashes = dict.fromkeys(item for other in registries for item in split_token_hashes(other))
+    conflicts, differences = [], []
+    for source in sources:
+        other = source.registry
+        withdrawn = find_withdrawn_tokens(base, other)
+        _withdraw_tokens(registry, withdrawn)
+        registry.applied_entry_digests.update(list_unapplied_removals(other, base))
+        outdated = _find_outdated_tokens(other, registries, find_withdrawn_tokens)
+        hashes |= dict.fromkeys(list_token_hashes(base, withdrawn))
+        hashes |= dict.fromkeys(list_token_hashes(other, outdated))
+        if not source.link and not _is_included(other, base):
+            # Without a hash, a token that only `other` has issued looks like a replaced one.
+            outdated = _find_outdated_tokens(other, registries, find_recorded_withdrawals)
+        dropped = find_unshared_tokens(other, base).subtract(outdated)
+        differences += _describe_differences(base, source, withdrawn, dropped)
+        if source.link and (dropped or (withdrawn and source.link.is_rehearsal)):
+            conflicts.append(
+                f"tokens were changed in {source.link.directory}, which was restored from this "
+                f"cluster; {_describe_choice(source.link)}"
+            )
+        if ADMIN_NAME in withdrawn.operator_names:
+            conflicts.append(
+                f"the admin token was replaced in {source.name}, and would work again; run "
+                "`protoblend secrets rotate admin` right after the restore"
+            )
+    registry.withdrawn_token_hashes = b"".join(hashes)
+    registry.has_all_token_hashes = all(other.has_all_token_hashes for other in registries)
+    return registry, conflicts, differences
+
+
+def _list_sources(reader: HistoryReader) -> list[Source]:
+    histories = [(item.history, item.link) for item in reader.successors if item.history]
+    sources = {
+        history.cluster.config.cluster_id: Source(
+            str(history.cluster.directory), history.registry, link
+        )
+        for history, link in [*histories, *((history, None) for history in reader.earlier)]
+    }
+    # The history of the backup's own cluster is at least as new as the backup.
+    if (backup := reader.backup) and backup.cluster_id not in (
+        *sources,
+        reader.named.cluster.config.cluster_id,
+        *reader.ignored_ids.values(),
+    ):
+        links = (item.link for item in reader.successors)
+        link = next((link for link in links if link.cluster_id == backup.cluster_id), None)
+        return [*sources.values(), Source("the backup", backup.state, link)]
+    return list(sources.values())
+
+
+def _find_outdated_tokens(
+    registry: Registry,
+    registries: list[Registry],
+    find_tokens: Callable[[Registry, Registry], TokenHolders],
+) -> TokenHolders:
+    """Return who has a token in `registry` that another of `registries` has withdrawn."""
+    found = (find_tokens(registry, other) for other in registries if other is not registry)
+    return functools.reduce(TokenHolders.unite, found, TokenHolders(set(), set()))
+
+
+def _has_served(source: Source) -> bool:
+    return source.link is None or not source.link.is_rehearsal
+
+
+def _is_included(registry: Registry, base: Registry) -> bool:
+    """Return whether `base` continues `registry`, which has not changed since."""
+    return all(entry in base.audit_log for entry in registry.audit_log[-1:])
+
+
+def _withdraw_tokens(registry: Registry, holders: TokenHolders) -> None:
+    """The token of `admin` stays valid, because the site keys are sealed to it."""
+    for site_id in holders.site_ids:
+        registry.sites[site_id] = replace(registry.sites[site_id], revoked=True, verifier=b"")
+    for name in holders.operator_names - {ADMIN_NAME}:
+        registry.operators.pop(name, None)
+
+
+def _describe_choice(link: Link) -> str:
+    return (
+        f"if sites used it last, pass its directory as --cluster; if they never used it, pass "
+        f"--ignore {link.directory}"
+    )
+
+
+def _describe_differences(
+    base: Registry, source: Source, withdrawn: TokenHolders, dropped: TokenHolders
+) -> list[str]:
+    other, name = source.registry, source.name
+    # Without an audit entry of its own, `other` differs only by the later changes of `base`.
+    has_changes = any(entry.action.startswith("sites ") for entry in list_own_entries(other, base))
+    shared_ids = base.sites.keys() & other.sites.keys() if has_changes else set()
+    rows: list[tuple[Iterable[str], str, str]] = [
+        (
+            withdrawn.site_ids,
+            f"Revoked, because {name} has withdrawn or replaced their tokens",
+            "Run `protoblend sites enroll` for each that should have a token.",
+        ),
+        (
+            withdrawn.operator_names - {ADMIN_NAME},
+            f"Removed, because {name} has withdrawn their tokens",
+            "Run `protoblend secrets rotate sites`, and `protoblend sites rotate --shown-to NAME` "
+            "for each admin.",
+        ),
+        (
+            dropped.site_ids,
+            f"Not kept: the tokens that only {name} has for the sites",
+            "If a device has one, give it the token from `protoblend sites enroll`.",
+        ),
+        (
+            dropped.operator_names,
+            f"Not kept: the tokens that only {name} has for the operators",
+            "Add each one again that should have a token.",
+        ),
+        (
+            (other.excluded_sites - base.excluded_sites) & shared_ids,
+            f"Not excluded, although {name} excludes them",
+            "Check whether they need `protoblend sites exclude`.",
+        ),
+        (
+            (base.excluded_sites - other.excluded_sites) & shared_ids,
+            f"Excluded, although {name} includes them",
+            "Check whether they need `protoblend sites include`.",
+        ),
+        (
+            [key for key in shared_ids if base.get_cohort(key) != other.get_cohort(key)],
+            f"Not kept: the other room_type or hardware that {name} has for",
+            "Correct them with `protoblend sites enroll --file`.",
+        ),
+    ]
+    return [f"{text}: {', '.join(sorted(keys))}. {advice}" for keys, text, advice in rows if keys]

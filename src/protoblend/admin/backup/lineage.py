@@ -22,12 +22,8 @@ class Link(msgspec.Struct, kw_only=True):
     directory: str
     # Version 1 has none of the following fields.
     cluster_id: str | None = None
-    # In Unix seconds, and not before the source's last known change, whose clock may be ahead.
-    created_at: float = 0.0
     # The source's revision plus its open round, if both were known. It rises without a clock.
     source_progress: int | None = None
-    # The revision of the source's registry that the restore merged, even if it was not the last.
-    merged_revision: int = -1
     # The lowest round that the restored cluster may open.
     first_round: int = 0
     # Whether the restored cluster took over an address that sites use.
@@ -90,11 +86,8 @@ def record_predecessors(directory: Path, clusters: list[Cluster]) -> None:
 
 def _read_links(path: Path) -> list[Link]:
     try:
-        links = msgspec.json.decode(path.read_bytes(), type=list[Link])
+        return msgspec.json.decode(path.read_bytes(), type=list[Link])
     except FileNotFoundError:
         return []
     except msgspec.DecodeError as error:
         raise AdminError(f"cannot read {path}: {error}") from None
-    for link in links:
-        link.created_at = link.created_at or path.stat().st_mtime
-    return links

@@ -4,8 +4,8 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from protoblend.admin.backup.histories import HistoryReader, Relation
-from protoblend.admin.backup.later_registry import find_later_registry
+from protoblend.admin.backup.histories import HistoryReader
+from protoblend.admin.backup.later_registry import build_later_registry
 from protoblend.admin.backup.restoration import (
     RecordBatch,
     Restoration,
@@ -35,6 +35,7 @@ def recover_cluster(
     config: ClusterConfig | None,
     *,
     trusts_tokens: bool,
+    ignored_directories: Sequence[Path] = (),
 ) -> Restoration:
     """Start a new cluster from every committed log entry and segment that a survivor holds.
 
@@ -50,9 +51,9 @@ def recover_cluster(
                 "bundle with its data to this machine and pass it with --from, or run "
                 "`protoblend restore`"
             )
-        reader = HistoryReader(scratch_directory)
-        reader.read_relatives(old_cluster, Relation.CURRENT, disks)
-        later = find_later_registry(reader)
+        reader = HistoryReader(scratch_directory, ignored_directories)
+        reader.read_named_cluster(old_cluster, disks)
+        later = build_later_registry(reader)
         if not trusts_tokens:
             later.require_every_change(
                 "these disks may have missed revocations and rotations, so revoked tokens could "

@@ -18,18 +18,19 @@ from msgspec.structs import replace
 from protoblend.admin.backup import lineage
 from protoblend.admin.backup.histories import History
 from protoblend.admin.backup.later_registry import LaterRegistry
-from protoblend.admin.backup.registry_merge import may_lack_withdrawals
 from protoblend.admin.backup.restored_bundles import write_restored_bundles
+from protoblend.admin.backup.withdrawn_tokens import TokenHolders
 from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles
 from protoblend.admin.provisioning.ports import is_listening
-from protoblend.commit_log.commands import CloseRound
+from protoblend.commit_log.commands import AuditRecord, CloseRound, RecordAudit
 from protoblend.commit_log.initial_state import choose_first_round, reserve_first_round
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import DEFAULT_FILES, Cluster, ClusterConfig, load_cluster
 from protoblend.protocol.rounds import Manifest
+from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.runtime.files import sync_path
 from protoblend.storage.parts import read_stored_payload
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
@@ -85,17 +86,16 @@ def create_restored_cluster(
     require_new_directory(directory)
     # `source.state` may also be the old cluster's history, whose round number the link records.
     state, later = copy.copy(source.state), source.later
-    old_cluster = later.current[0].cluster
+    old_cluster = later.named.cluster
     is_rehearsal = config is not None and config.is_local
     if config is None:
         _require_stopped_nodes(old_cluster)
         config = replace(old_cluster.config, cluster_id=bundles.create_cluster_id())
-    has_every_change = later.is_complete and not later.omissions
-    voids_blends = not has_every_change or may_lack_withdrawals(state, later.registry)
     state.adopt_registry(later.registry)
+    _audit_withdrawals(state, later.withdrawn)
     staging_directory = scratch_directory / "new"
     staging_directory.mkdir()
-    other_directories = [history.cluster.directory for history in later.merged[1:]]
+    other_directories = [history.cluster.directory for history in later.others]
     other_directories += filter(None, [source.backup_directory])
     cluster, notes = write_restored_bundles(
         old_cluster,
@@ -123,21 +123,23 @@ def create_restored_cluster(
     reserve_first_round(
         state, choose_first_round(later.highest_round, source.saved_at, time.time())
     )
-    if voids_blends:
-        state.first_valid_round = state.round
+    if later.keeps_blends and isinstance(named_state := later.named.registry, ClusterState):
+        state.first_valid_round = named_state.first_valid_round
+        state.room_type_valid_rounds = named_state.room_type_valid_rounds
+    else:
+        state.void_all_blends(state.round)
     snapshot = encode_state(state)
     bundles.write_restore_snapshot(cluster, snapshot)
     save_registry(staging_directory, snapshot)
     link = lineage.Link(
         directory=str(directory.resolve()),
         cluster_id=config.cluster_id,
-        created_at=max(time.time(), *(history.active_at for history in later.current)),
         first_round=state.round,
         has_old_url=lineage.has_shared_url(cluster, old_cluster),
         is_rehearsal=is_rehearsal,
-        was_source_running=any(history.source == "running" for history in later.current),
+        was_source_running=later.named.source == "running",
     )
-    notes += _publish_directory(staging_directory, link, later.current)
+    notes += _publish_directory(staging_directory, link, later.replaced)
     return Restoration(
         load_cluster(directory),
         later,
@@ -150,6 +152,14 @@ def create_restored_cluster(
     )
 
 
+def _audit_withdrawals(state: ClusterState, withdrawn: TokenHolders) -> None:
+    changes = [("operators remove", name) for name in sorted(withdrawn.operator_names)]
+    if withdrawn.site_ids:
+        changes.append(("sites revoke", ", ".join(sorted(withdrawn.site_ids))))
+    for action, detail in changes:
+        state.apply(RecordAudit(audit=AuditRecord(time.time(), ADMIN_NAME, action, detail)))
+
+
 def _publish_directory(
     staging_directory: Path, link: lineage.Link, predecessors: list[History]
 ) -> list[str]:
@@ -158,11 +168,7 @@ def _publish_directory(
     notes, links = [], {}
     for history in predecessors:
         directory = history.cluster.directory
-        own_link = replace(
-            link,
-            source_progress=history.progress if history.source else None,
-            merged_revision=history.registry.revision,
-        )
+        own_link = replace(link, source_progress=history.progress if history.source else None)
         try:
             lineage.record_successor(directory, replace(own_link, is_pending=True))
             links[directory] = own_link

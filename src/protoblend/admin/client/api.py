@@ -164,16 +164,18 @@ class AdminClient:
         action: SiteAction = "enroll",
         cohorts: Mapping[str, Cohort] = {},
         rotated_for: str | None = None,
+        *,
+        keep_uploads: bool = False,
     ) -> dict[str, str]:
         """Apply `action` once to each site. `enroll` and `rotate` return tokens by site.
 
-        With `rotated_for`, the sites match that `shown_to` until `finish_rotation`.
+        With `rotated_for`, the sites match that `shown_to` until `finish_rotation`. With
+        `keep_uploads`, `rotate` withdraws no upload.
         """
 
         async def change_batch(batch: list[str]) -> dict[str, str]:
-            message = SiteChange(
-                batch, action, {key: cohorts[key] for key in batch if key in cohorts}
-            )
+            batch_cohorts = {key: cohorts[key] for key in batch if key in cohorts}
+            message = SiteChange(batch, action, batch_cohorts, keep_uploads)
             if len(msgspec.json.encode(message)) > MAX_BODY_SIZE_BYTES:
                 middle = len(batch) // 2
                 return await change_batch(batch[:middle]) | await change_batch(batch[middle:])
@@ -366,6 +368,15 @@ class AdminClient:
     async def get_snapshot(self, site_keys: Literal["all", "admin"] = "all") -> bytes:
         """Return the sites, settings and list of retained rounds, in an opaque format."""
         return await self._transport.request("GET", f"/v1/admin/snapshot?site_keys={site_keys}")
+
+    async def pin_retention(self, pin_id: str) -> None:
+        """Let no round expire for `RETENTION_PIN_SECONDS`. Does nothing below feature level 5."""
+        # A node of 0.3.1 lacks the route.
+        with _suppress_problem(ErrorCode.NOT_FOUND), _suppress_problem(ErrorCode.CHANGE_REFUSED):
+            await self._transport.request("PUT", f"/v1/admin/retention-pins/{pin_id}")
+
+    async def release_retention(self, pin_id: str) -> None:
+        await self._transport.request("DELETE", f"/v1/admin/retention-pins/{pin_id}")
 
     async def get_records(
         self, segment: tuple[str, int], digests: list[bytes], *, skips_unreachable: bool = False

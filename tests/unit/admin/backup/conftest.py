@@ -1,11 +1,19 @@
 import pytest
 
+from protoblend.commit_log.commands import FEATURE_LEVEL
 from tests.support.offline_clusters import OfflineMachine
 
 
 @pytest.fixture
-def machine(tmp_path, monkeypatch):
-    return OfflineMachine(tmp_path, monkeypatch)
+def feature_level():
+    return FEATURE_LEVEL
+
+
+@pytest.fixture
+def machine(tmp_path, monkeypatch, feature_level):
+    machine = OfflineMachine(tmp_path, monkeypatch)
+    machine.feature_level = feature_level
+    return machine
 
 
 @pytest.fixture

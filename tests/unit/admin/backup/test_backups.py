@@ -1,22 +1,27 @@
 """Restores of damaged backup files, and what an interrupted restore leaves behind."""
 
 import asyncio
+import errno
+import io
+import os
 import zipfile
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
+from protoblend.admin.backup import download
 from protoblend.admin.backup.backups import create_backup
 from protoblend.admin.backup.scratch import open_scratch_directory
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log import commands
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.node.state.views.status import list_round_summaries
+from protoblend.protocol.admin import RETENTION_PIN_SECONDS
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.retention import list_retained_segments
-from tests.support.promises import BrokenPromiseError, check_promise
 
 ENTRY_HEADER_SIZE_BYTES = 46
 COMMENT_LENGTH_OFFSET = 32
@@ -179,7 +184,7 @@ def test_rounds_that_expire_during_a_backup_are_expired_in_its_restore(
     prod.stop()
     state = machine.restore_backup(path, prod).state
     expected_rounds = list(range(1 + later_round_count, 6))
-    assert result == (len(expected_rounds), [], {}, False)
+    assert result == (len(expected_rounds), [], {}, False, [])
     assert machine.restoration.incomplete_rounds == []
     assert [number for number, _ in state.list_stored_rounds()] == expected_rounds
     assert state.oldest_upload_round == min(3 + later_round_count, 6)
@@ -209,16 +214,104 @@ def test_a_round_that_expires_after_it_was_copied_is_restored(machine, prod, mis
     assert state.closed_rounds.keys() >= {1, 2, 3, 4, 5} - {missing_round}
 
 
-REPORTS_GAP = pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="expired_gap_is_reported_as_lost: a state can expire only its oldest rounds",
-)
-
-
-@pytest.mark.parametrize("missing_round", [1, pytest.param(3, marks=REPORTS_GAP)])
-def test_a_round_that_expired_before_its_copy_is_not_lost(machine, prod, missing_round):
+@pytest.mark.parametrize(("missing_round", "expected_rounds"), [(1, []), (3, [3])])
+def test_without_a_pin_the_backup_itself_reports_an_expired_gap(
+    machine, prod, missing_round, expected_rounds
+):
     result, _ = restore_backup_without_round(machine, prod, missing_round)
-    assert result.lost_rounds == []
-    with check_promise():
-        assert machine.restoration.incomplete_rounds == []
+    assert (result.lost_rounds, result.expired_rounds) == ([], expected_rounds)
+    assert machine.restoration.incomplete_rounds == expected_rounds
+
+
+def create_pinning_client(machine, prod, before_request):
+    """The client's cluster retains 3 rounds, and deletes every other one at once."""
+
+    async def get_records(key, digests):
+        before_request()
+        is_retained = key in list_retained_segments(prod.state)
+        return [machine.payloads[digest] for digest in digests if is_retained]
+
+    def change_pin(pin_id, is_released=False):
+        prod.state.apply(commands.PinRetention(pin_id=pin_id, is_released=is_released))
+
+    prod.state.settings = msgspec.structs.replace(
+        prod.state.settings, upload_retention_rounds=3, receipt_retention_rounds=3
+    )
+    for _ in range(5):
+        close_sealed_round(machine, prod)
+    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client.get_snapshot.side_effect = lambda: encode_state(prod.state)
+    client.list_rounds.side_effect = lambda: list_round_summaries(prod.state)
+    client.pin_retention.side_effect = change_pin
+    client.release_retention.side_effect = lambda pin_id: change_pin(pin_id, is_released=True)
+    return client
+
+
+@pytest.mark.parametrize("request_seconds", [0, 0.8 * RETENTION_PIN_SECONDS])
+def test_a_running_backup_loses_no_round_to_retention(machine, prod, monkeypatch, request_seconds):
+    def close_rounds():
+        for _ in range(4):
+            machine.now += request_seconds / 4
+            close_sealed_round(machine, prod)
+
+    monkeypatch.setattr(download, "time", SimpleNamespace(monotonic=lambda: machine.now))
+    client = create_pinning_client(machine, prod, close_rounds)
+    result = asyncio.run(create_backup(client, path := machine.create_path("backup")))
+    assert result == (3, [], {}, False, [])
+    close_sealed_round(machine, prod)
+    assert len(prod.state.closed_rounds) == 3
+    prod.stop()
+    state = machine.restore_backup(path, prod).state
+    assert (list(state.closed_rounds), state.oldest_upload_round) == ([3, 4, 5], 3)
+    assert (machine.restoration.incomplete_rounds, state.retention_pins) == ([], {})
+
+
+@pytest.mark.parametrize("clock_step_seconds", [RETENTION_PIN_SECONDS, -86400])
+def test_the_pin_of_a_dead_backup_expires(machine, prod, clock_step_seconds):
+    asyncio.run(create_pinning_client(machine, prod, None).pin_retention("dead"))
+    for _ in range(2):
+        close_sealed_round(machine, prod)
+    assert len(prod.state.closed_rounds) == 5
+    machine.now += clock_step_seconds
+    close_sealed_round(machine, prod)
+    assert (len(prod.state.closed_rounds), prod.state.retention_pins) == (3, {})
+
+
+def test_a_streamed_backup_can_be_repaired_like_a_file(machine, prod):
+    client, chunks = create_pinning_client(machine, prod, lambda: None), []
+    asyncio.run(create_backup(client, SimpleNamespace(write=chunks.append, flush=lambda: None)))
+    prod.stop()
+    (path := machine.create_path("backup")).write_bytes(b"".join(chunks))
+    machine.restore_backup(path, prod).stop()
+    # The last write is the central directory.
+    path.write_bytes(b"".join(chunks[:-1]))
+    assert list(machine.restore_backup(path, prod, skips=True).state.closed_rounds) == [3, 4, 5]
+    assert machine.restoration.incomplete_rounds == []
+
+
+def test_a_failed_stream_is_no_archive_and_releases_its_pin(machine, prod):
+    def fail_request():
+        raise OSError(errno.ECONNRESET, "reset")
+
+    client, stream = create_pinning_client(machine, prod, fail_request), io.BytesIO()
+    with pytest.raises(OSError, match="reset"):
+        asyncio.run(create_backup(client, stream))
+    assert stream.getvalue()
+    assert not zipfile.is_zipfile(stream)
+    assert prod.state.retention_pins == {}
+
+
+def test_a_file_system_that_refuses_modes_is_named_before_any_request(
+    machine, prod, monkeypatch, tmp_path
+):
+    def refuse_mode(descriptor, mode):
+        raise PermissionError(errno.EPERM, os.strerror(errno.EPERM))
+
+    client = create_pinning_client(machine, prod, None)
+    (directory := tmp_path / "mount").mkdir()
+    monkeypatch.setattr(os, "fchmod", refuse_mode)
+    with pytest.raises(OSError, match="file system refuses to set the mode 0600") as failure:
+        asyncio.run(create_backup(client, directory / "prod.zip"))
+    assert failure.value.filename == str(directory / "prod.zip")
+    assert not list(directory.iterdir())
+    client.get_snapshot.assert_not_called()

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import itertools
 import json
 import shutil
 from types import SimpleNamespace
@@ -23,6 +22,9 @@ from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.membership.disk.identity import Disk, DiskRecord, Progress
 
+# Level 4 stores no hash of a withdrawn token.
+pytestmark = pytest.mark.parametrize("feature_level", [4, 5])
+
 
 def change_credentials(cluster):
     cluster.issue_token("a")
@@ -32,19 +34,47 @@ def change_credentials(cluster):
 
 @pytest.mark.parametrize("is_deleted", [False, True])
 @pytest.mark.parametrize("is_prod_running", [False, True])
-def test_a_rehearsal_changes_nothing_once_the_cluster_has_run_on(
+def test_a_rehearsal_that_changed_no_token_needs_no_option(
     machine, prod, is_prod_running, is_deleted
 ):
     backup, prod.is_running = prod.create_backup(), is_prod_running
     rehearsal = machine.restore_backup(backup, prod, "nodes")
-    change_credentials(rehearsal)
+    rehearsal.close_round()
     rehearsal.delete_directory() if is_deleted else rehearsal.stop()
-    backup = prod.create_backup()
+    change_credentials(prod)
+    prod.issue_token("later-site")
     prod.stop()
     restored = machine.restore_backup(backup, prod)
     assert restored.list_tokens() == prod.list_tokens()
-    assert list(restored.state.operators) == ["admin"]
+    assert restored.state.operators == prod.state.operators
     assert restored.cluster.urls == prod.cluster.urls
+    assert machine.restoration.later.differences == []
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_the_changes_of_a_deleted_or_ignored_rehearsal_do_not_count(machine, prod, is_deleted):
+    rehearsal = machine.restore_backup(backup := prod.create_backup(), prod, "nodes")
+    change_credentials(rehearsal)
+    rehearsal.delete_directory() if is_deleted else rehearsal.stop()
+    prod.stop()
+    restored = machine.restore_backup(backup, prod, ignored=[] if is_deleted else [rehearsal])
+    assert restored.list_tokens() == prod.list_tokens()
+    assert list(restored.state.operators) == ["admin"]
+    restored.stop()
+    assert machine.restore_backup(backup, restored).list_tokens() == prod.list_tokens()
+
+
+def test_a_withdrawal_in_a_rehearsal_needs_a_decision(machine, prod):
+    rehearsal = machine.restore_backup(backup := prod.create_backup(), prod, "nodes")
+    rehearsal.change_site("revoke", "a")
+    with pytest.raises(AdminError, match=f"--ignore {rehearsal.directory}"):
+        machine.restore_backup(backup, prod, "nodes")
+
+
+def test_only_a_linked_cluster_can_be_ignored(machine, prod):
+    for ignored in (machine.create_cluster(), prod):
+        with pytest.raises(AdminError, match="is not among the other clusters"):
+            machine.restore_backup(prod.create_backup(), prod, "nodes", ignored=[ignored])
 
 
 @pytest.mark.parametrize("addresses", ["nodes", "host"])
@@ -57,7 +87,9 @@ def test_a_changed_copy_that_sites_may_use_needs_a_decision(machine, prod, addre
     with pytest.raises(AdminError, match=f"changed in {copy.directory}"):
         machine.restore_backup(backup, prod)
     assert machine.restore_backup(backup, copy, "nodes").list_tokens() == copy.list_tokens()
-    assert machine.restore_backup(backup, prod, trusts=True).list_tokens() == prod.list_tokens()
+    ignoring = machine.restore_backup(backup, prod, "nodes", ignored=[copy])
+    assert ignoring.list_tokens() == prod.list_tokens()
+    assert machine.restore_backup(backup, prod, trusts=True).list_tokens() == set()
 
 
 def test_the_backup_of_a_changed_rehearsal_needs_a_decision(machine, prod):
@@ -65,7 +97,7 @@ def test_the_backup_of_a_changed_rehearsal_needs_a_decision(machine, prod):
     change_credentials(rehearsal)
     backup = rehearsal.create_backup()
     rehearsal.delete_directory()
-    with pytest.raises(AdminError, match="the cluster that the backup was made of"):
+    with pytest.raises(AdminError, match=f"changed in {rehearsal.directory}"):
         machine.restore_backup(backup, prod, "nodes")
 
 
@@ -86,7 +118,6 @@ def test_another_cluster_at_the_path_of_a_successor_is_not_read(machine, prod, f
     if format_version == 1:
         links = [{"directory": str(second.directory), "age_order": [3, 4], "format_version": 1}]
         (prod.directory / "successors.json").write_text(json.dumps(links))
-        machine.now = (prod.directory / "successors.json").stat().st_mtime
     second.delete_directory()
     other = machine.create_cluster(second.directory)
     for site_id in "uvwxyz":
@@ -116,6 +147,9 @@ def test_a_lost_successor_needs_trust(machine, prod, addresses):
     second.delete_directory()
     with pytest.raises(AdminError, match=f"{second.directory} was restored from this cluster"):
         machine.restore_backup(backup, prod)
+    assert (
+        machine.restore_backup(backup, prod, ignored=[second]).list_tokens() == prod.list_tokens()
+    )
 
 
 def test_a_second_recovery_keeps_the_revocations_of_the_first(machine, prod):
@@ -135,7 +169,7 @@ def diverge_clusters(machine, prod, change_prod):
     return newer_backup, machine.restore_backup(older_backup, trusts=True)
 
 
-def test_diverged_site_changes_are_all_kept(machine, prod):
+def test_withdrawals_of_a_newer_backup_count_and_its_other_changes_are_printed(machine, prod):
     for site_id in "cdef":
         prod.issue_token(site_id)
 
@@ -152,32 +186,48 @@ def test_diverged_site_changes_are_all_kept(machine, prod):
     own_token = second.issue_token("f")
     second.stop()
     third = machine.restore_backup(backup, second)
-    assert third.list_tokens() == {own_token, *(t for t in prod.list_tokens() if t[0] in "aeg")}
-    assert "d" not in third.state.sites
-    assert third.state.excluded_sites == {"e"}
-    assert list(third.state.operators) == ["admin", "ana"]
+    assert third.list_tokens() == {own_token, *(t for t in prod.list_tokens() if t[0] == "e")}
+    assert (third.state.excluded_sites, list(third.state.operators)) == (set(), ["admin"])
+    assert [line.split(". ")[0] for line in machine.restoration.later.differences] == [
+        "Revoked, because the backup has withdrawn or replaced their tokens: a, c, d",
+        "Not kept: the tokens that only the backup has for the sites: a, f, g",
+        "Not kept: the tokens that only the backup has for the operators: ana",
+        "Not excluded, although the backup excludes them: e",
+    ]
 
 
-def test_diverged_operator_changes_need_trust_and_keep_each_removal(machine, prod):
+def test_an_operator_that_another_source_removed_stays_removed(machine, prod):
     prod.change_operator("operators add", "ana")
-
-    def change_prod():
-        prod.change_operator("operators remove", "ana")
-        prod.issue_token("a")
-
-    backup, second = diverge_clusters(machine, prod, change_prod)
+    backup, second = diverge_clusters(
+        machine, prod, lambda: prod.change_operator("operators remove", "ana")
+    )
     second.change_operator("operators add", "bo")
     second.stop()
-    with pytest.raises(AdminError, match="`secrets rotate sites`, `sites enroll a`"):
-        machine.restore_backup(backup, second)
-    third = machine.restore_backup(backup, second, trusts=True)
+    third = machine.restore_backup(backup, second)
     assert list(third.state.operators) == ["admin", "bo"]
-    assert [site_id for site_id, _ in third.list_tokens()] == ["b"]
+    assert (third.state.audit_log[-1].action, third.state.audit_log[-1].detail) == (
+        "operators remove",
+        "ana",
+    )
+    [difference] = machine.restoration.later.differences
+    assert "ana. Run `protoblend secrets rotate sites`" in difference
+    third.change_operator("operators add", "ana")
+    third.stop()
+    assert machine.restore_backup(backup, third).state.operators == third.state.operators
+
+
+def test_an_admin_token_that_another_source_replaced_needs_trust(machine, prod):
+    backup, second = diverge_clusters(machine, prod, prod.rotate_admin_token)
+    second.stop()
+    with pytest.raises(AdminError, match="the admin token was replaced in the backup"):
+        machine.restore_backup(backup, second)
+    assert machine.restore_backup(backup, second, trusts=True).accepts_admin_token()
 
 
 def test_a_revocation_without_an_audit_entry_is_kept(machine, prod):
     def change_prod():
         prod.state.sites["a"] = SiteRecord(1, revoked=True)
+        prod.state.has_all_token_hashes = False
 
     backup, second = diverge_clusters(machine, prod, change_prod)
     second.issue_token("c")
@@ -307,30 +357,6 @@ def test_a_copy_with_the_public_url_of_a_cluster_that_runs_on_needs_a_decision(
         machine.restore_backup(backup, prod, "nodes")
 
 
-@pytest.mark.parametrize("is_successor_named", [False, True])
-def test_the_later_of_two_clusters_changes_to_a_site_is_kept(machine, prod, is_successor_named):
-    def change_site(cluster, action, site_id):
-        cluster.issue_token(site_id) if action == "issue" else cluster.change_site(action, site_id)
-
-    pairs = itertools.product(["issue", "revoke", "delete"], repeat=2)
-    actions = {"-".join(pair): pair for pair in pairs}
-    for site_id in actions:
-        prod.issue_token(site_id)
-    backup, actions["new"] = prod.create_backup(), ("issue", "issue")
-    for site_id, (action, _) in actions.items():
-        change_site(prod, action, site_id)
-    prod.stop()
-    disk = prod.data_directory.rename(machine.create_path("disk"))
-    second = machine.restore_backup(backup, prod, trusts=True)
-    disk.rename(prod.data_directory)
-    for site_id, (_, action) in actions.items():
-        change_site(second, action, site_id)
-    second.stop()
-    third = machine.restore_backup(backup, second if is_successor_named else prod)
-    assert third.list_tokens() == second.list_tokens()
-    assert third.state.sites.keys() == second.state.sites.keys()
-
-
 @pytest.mark.parametrize(
     ("copied_progress", "is_majority"),
     [
@@ -361,16 +387,3 @@ def test_a_disk_counts_once_and_only_for_its_own_node(machine, prod, copied_prog
             Disk(shutil.copytree(prod.data_directory, path), cluster_id).save(record)
     restoration = recover_cluster(cluster, [], machine.create_path("new"), None, trusts_tokens=True)
     assert restoration.later.is_complete == is_majority
-
-
-def test_a_merge_keeps_who_was_shown_a_token(machine, prod):
-    def show_token():
-        audit = commands.AuditRecord(machine.read_time(), "ana", "sites enroll", "a")
-        fields = {"key_index": 0, "tokens": [], "cohorts": {}, "shown_site_ids": ["a"]}
-        assert prod.state.apply(commands.IssueTokens(audit=audit, **fields)) is None
-
-    backup, second = diverge_clusters(machine, prod, show_token)
-    second.issue_token("c")
-    second.stop()
-    state = machine.restore_backup(backup, second).state
-    assert [site_id for site_id in "abc" if state.is_token_known_to(site_id, "ana")] == ["a"]

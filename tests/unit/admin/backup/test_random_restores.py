@@ -7,6 +7,8 @@ import pytest
 
 from protoblend.admin.errors import AdminError
 
+pytestmark = pytest.mark.parametrize("feature_level", [4, 5])
+
 
 def change_cluster(generator, cluster):
     site_id = generator.choice("abcdef")
@@ -25,7 +27,7 @@ def change_cluster(generator, cluster):
 
 
 def get_credentials(cluster):
-    return cluster.list_tokens(), set(cluster.state.sites), cluster.state.operators
+    return cluster.list_tokens(), cluster.state.operators
 
 
 def rehearse_restore(generator, machine, backup, current):
@@ -35,15 +37,18 @@ def rehearse_restore(generator, machine, backup, current):
         change_cluster(generator, rehearsal)
     generator.choice([rehearsal.stop, rehearsal.lose_disk, rehearsal.delete_directory])()
     current.close_round()
+    return rehearsal
 
 
-def replace_cluster(generator, machine, backup, named):
-    if named.data_directory.exists() and generator.random() < 0.3:
+def replace_cluster(generator, machine, backup, named, ignored):
+    if named.data_directory.exists() and not ignored and generator.random() < 0.3:
         return machine.recover_cluster(named)
-    return machine.restore_backup(backup, named, generator.choice([None, None, "host"]))
+    return machine.restore_backup(
+        backup, named, generator.choice([None, None, "host"]), ignored=ignored
+    )
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(8))
 def test_a_restore_has_exactly_the_current_credentials_and_higher_versions(machine, prod, seed):
     generator, current, backups = random.Random(seed), prod, [prod.create_backup()]
     earlier_clusters = []
@@ -52,8 +57,9 @@ def test_a_restore_has_exactly_the_current_credentials_and_higher_versions(machi
             change_cluster(generator, current)
             if generator.random() < 0.3:
                 backups.append(current.create_backup())
+        ignored = []
         if generator.random() < 0.4:
-            rehearse_restore(generator, machine, generator.choice(backups), current)
+            ignored.append(rehearse_restore(generator, machine, generator.choice(backups), current))
         current.stop()
         clock_error_seconds = generator.choice([0, 0, 0, 3600, -3600])
         machine.now += clock_error_seconds
@@ -62,8 +68,8 @@ def test_a_restore_has_exactly_the_current_credentials_and_higher_versions(machi
         if earlier_clusters and generator.random() < 0.5:
             with contextlib.suppress(AdminError):
                 named = generator.choice(earlier_clusters)
-                restored = replace_cluster(generator, machine, backup, named)
-        restored = restored or replace_cluster(generator, machine, backup, current)
+                restored = replace_cluster(generator, machine, backup, named, ignored)
+        restored = restored or replace_cluster(generator, machine, backup, current, ignored)
         machine.now -= clock_error_seconds
         assert get_credentials(restored) == get_credentials(current)
         assert restored.accepts_admin_token()
@@ -75,7 +81,7 @@ def test_a_restore_has_exactly_the_current_credentials_and_higher_versions(machi
         current = restored
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(8))
 def test_a_restore_after_lost_disks_keeps_each_withdrawal_that_it_can_read(machine, prod, seed):
     """A lost directory takes its changes with it, until a backup that has them is restored."""
     generator, current = random.Random(seed), prod

@@ -6,6 +6,7 @@ import pytest
 
 from protoblend.admin.provisioning import bundles
 from protoblend.config.node import load_node_bundle
+from tests.unit.commit_log.test_state import create_commit
 
 
 def test_versions_rise_through_quick_restores_that_cannot_read_each_other(machine, prod):
@@ -86,13 +87,16 @@ def test_node_options_and_the_operators_certificate_are_kept(machine, prod, is_d
 def test_restore_voids_blends_only_if_a_site_may_have_been_withdrawn(machine, prod, event):
     prod.issue_token("peer")
     backup = prod.create_backup()
+    prod.state.apply(create_commit(1, "peer"))
+    prod.close_round()
     if event in ("revoke", "exclude"):
         prod.change_site(event, "peer")
     prod.stop()
     if event == "lost disk":
         prod.lose_disk()
     restored = machine.restore_backup(backup, prod, trusts=event == "lost disk")
-    assert restored.state.first_valid_round == (restored.first_round if event else 0)
+    expected_round = {None: 0, "lost disk": restored.first_round}.get(event, 2)
+    assert restored.state.first_valid_round == expected_round
 
 
 def test_a_cluster_that_ran_after_its_recovery_is_recognized_with_a_slow_clock(machine, prod):

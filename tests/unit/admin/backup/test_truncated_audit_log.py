@@ -1,9 +1,11 @@
-"""A restore merges clusters whose audit logs have dropped their oldest entries."""
+"""A restore unites the withdrawals of clusters whose audit logs lack their oldest entries."""
 
 import pytest
 
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log import registry
+
+pytestmark = pytest.mark.parametrize("feature_level", [4, 5])
 
 
 @pytest.fixture(autouse=True)
@@ -50,14 +52,12 @@ def test_old_divergence_revives_no_token(
     enroll_sites(second, "second", second_count)
     second.stop()
     assert (token in second.list_tokens()) != is_in_successor
-    with pytest.raises(AdminError, match="diverged before the oldest audit entry"):
-        machine.restore_backup(backup, second)
     tokens = machine.restore_backup(backup, second, trusts=True).list_tokens()
-    assert tokens
-    assert recent_token not in tokens
+    assert tokens.isdisjoint([token, recent_token])
+    assert {item for item in second.list_tokens() if item[0].startswith("second")} <= tokens
 
 
-def test_recent_divergence_is_merged_although_older_entries_are_dropped(machine, prod):
+def test_recent_divergence_is_resolved_although_older_entries_are_dropped(machine, prod):
     enroll_sites(prod, "first", 30)
     old_token, backup = prod.issue_token("old"), prod.create_backup()
     prod.change_site("delete", "old")
@@ -80,7 +80,7 @@ def test_old_backup_and_old_predecessor_need_no_shared_entry(machine, prod, name
     enroll_sites(second, "second", 30)
     second.stop()
     if names_predecessor:
-        with pytest.raises(AdminError, match="diverged before the oldest audit entry"):
+        with pytest.raises(AdminError, match=f"tokens were changed in {second.directory}"):
             machine.restore_backup(backup, prod)
     assert machine.restore_backup(backup, second).list_tokens() == second.list_tokens()
 

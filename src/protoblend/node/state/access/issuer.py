@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from protoblend.commit_log import commands
 from protoblend.commit_log.commands import AuditRecord, Operator, TokenRecord
-from protoblend.commit_log.site_changes import add_site_changes
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.access import sealing
 from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
@@ -89,7 +88,7 @@ class Issuer:
                 shown_site_ids=site_ids if state.feature_level >= 3 else [],
                 rotated_for=rotated_for if has_level else None,
                 keeps_uploads=change.keep_uploads,
-                audit=add_site_changes(audit, records, cohorts) if has_level else audit,
+                audit=audit,
             )
             if request.is_applied(state):
                 missing = {
