@@ -7,6 +7,7 @@ bus with the classes 0 to 2 and an unusual gain got only class 0. Version 3 does
 
 **Fix.** It serves them too, from the peers of their room type and hardware whose curves are similar to theirs.
 
-**Open.** Two such buses give each other an occupied class, so neither searches again, as in version 3.
+**Later.** Two such buses gave each other an occupied class, so neither searched again. They do in
+[algorithm version 5](algorithm-version-5.md).
 
 **Tests.** `test_site_with_occupied_labels_and_another_gain_keeps_its_peers`, and those before and after it.

@@ -1,6 +1,6 @@
 # A correct room type is overruled by the site's mean
 
-**Open.** No rule can fix it without breaking the correction of wrong tags.
+**A limit.** No rule can fix it without breaking the correction of wrong tags.
 
 **Symptom.** An unlabelled bus whose mean resembles only hotel rooms gets their blend. It was a known
 limit of [algorithm version 4](algorithm-version-4.md).
@@ -24,5 +24,4 @@ then passes. The second change alone does not suffice.
 ± is the standard error over fleets, and sites saw all test rows before they counted. Eight cases in
 `test_unlabelled_means.py` and `test_tag_vote.py` also failed. The change was discarded.
 
-**Test.** `test_bus_with_the_mean_of_hotel_rooms_does_not_learn_from_them` in
-`tests/unit/aggregation/test_room_type_matching.py`, expected to fail.
+**Test.** `test_site_whose_mean_refutes_its_tag_gets_one_type_and_affects_no_other_site` asserts what remains.

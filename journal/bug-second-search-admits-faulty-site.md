@@ -44,10 +44,10 @@ Omitting steep holders from the second search's cohort sizes too fixed no furthe
 several classes. In two of 600 random fleets, 18 more sites got an error of about 1,000. One more check in the
 fallback removed that, but both rules together were not worth the lost classes.
 
-**Open.** With [one or two holders](bug-unlabelled-site-gets-faulty-holder.md), a faulty one can still pass.
+**Later.** The range of a cohort in [algorithm version 5](algorithm-version-5.md) removed the third and fourth causes.
 
 **Tests.** `test_empty_rooms_do_not_confirm_a_holder_with_wrong_units`,
 `test_wrong_class_of_the_nearest_holder_does_not_reach_empty_rooms`,
 `test_holder_with_wrong_units_is_removed_beside_holders_without_a_common_class`,
 `test_wrong_holder_of_one_class_does_not_reach_empty_rooms` and
-`test_site_with_one_class_gets_no_wrong_class_of_a_distant_sole_holder`. The last three are expected to fail.
+`test_site_with_one_class_gets_no_wrong_class_of_a_distant_sole_holder`.

@@ -1,6 +1,6 @@
 # A small error of a sole holder is passed on
 
-**Open.** It is what remains of [the unchecked sole holder](bug-faulty-sole-holder-is-unchecked.md).
+**A limit.** It is what remains of [the unchecked sole holder](bug-faulty-sole-holder-is-unchecked.md).
 
 **Symptom.** Forty buses hold the classes 0 to 3. The only holder of class 4 uploads 10 for a feature whose
 true value is 11.2, and the others receive it. That error is 0.27 steps of one person.
@@ -41,5 +41,4 @@ count, and an error added to that row, this many of 192 blends had the class:
 So up to one step it removes a wrong row no more often than a correct one. It also removes the correct row of
 the saturating feature above from all 39 blends that had it.
 
-**Test.** `test_moderately_wrong_class_of_a_sole_holder_is_not_passed_on` in
-`tests/unit/aggregation/test_faulty_sites.py`, expected to fail.
+**Test.** `test_moderately_wrong_class_of_a_sole_holder_affects_no_other_class` asserts what remains.

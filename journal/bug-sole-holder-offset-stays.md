@@ -1,6 +1,6 @@
 # Part of a sole holder's offset stays in the blend
 
-**Open.** The fix below passes the test, but raises the error on recordings.
+**A limit.** The fix below passes the test, but raises the error on recordings.
 
 **Symptom.** One bus holds 11 classes, and eight hold only class 0. The holder's offset differs from a
 recipient's by 2.6, and 1.56 of that stays in the recipient's occupied classes.
@@ -34,5 +34,4 @@ Class 0 is the only shared class, so no other upload shows which of the two case
 
 Wrong guess: that generated fleets would show the harm. By them alone, the fix would have been kept.
 
-**Test.** `test_offset_of_a_sole_holder_is_removed_beside_empty_rooms` in
-`tests/unit/aggregation/test_empty_room_peers.py`, expected to fail.
+**Test.** `test_offset_of_a_sole_holder_shrinks_beside_empty_rooms` asserts what remains.

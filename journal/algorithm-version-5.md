@@ -1,0 +1,75 @@
+# Algorithm version 5: check a row against its whole cohort
+
+## Problem
+
+Four known cases gave wrong or short blends in small cohorts where most sites had labelled only their empty
+room. Each had [several failed fixes](bug-second-search-admits-faulty-site.md), one for each search that could
+admit the faulty site.
+
+`benchmarks/accuracy/small_cohorts.py` draws such cohorts at random, each once healthy and once with a holder
+whose values are off by 100 to 10,000 people. It showed that the known cases were a small part of the problem.
+In version 4, 473 of 8,851 healthy sites got an error of over 30 people, including fully labelled sites whose
+first search found the faulty holder.
+
+**Cause.** The screening compares a blend's selected holders with each other. Two holders cannot tell which of
+them is wrong, and the faulty one inflates the distances from which the limits come. The evidence that settles
+it was unused: every site of the cohort shows where the empty room is.
+
+## Options
+
+Seeds 0 to 499, on which the rules were developed. Each row adds to the one above, except the second.
+
+| Design | Blends with a gross error | Classes in the other blends |
+|---|---|---|
+| Version 4 | 473 | 65,418 |
+| Omit a site outside its cohort's range from the searches by tags and by local scale | 292 | 66,806 |
+| **Remove each row outside the range in the screening, which every search passes through** | 23 | 67,977 |
+| Do not align its holder, and take no masking noise from that holder's adjacent class | 13 | 68,009 |
+| **Bound the masking noise of an affected cohort by the cohort's own distances** | 0 | 68,108 |
+
+On seeds 1,000 to 1,999, which were run once at the end, gross errors fell from 1,081 to 0 of 17,156. The classes
+in blends rose from 127,420 to 132,350 with the faulty holder, and from 131,100 to 132,336 without it.
+
+Wrong guess: that only the fallback searches were at fault, as the known cases suggested. The first design
+passed all their tests, and left 62% of the gross errors. Another wrong guess: that the last 13 came from wrong
+rows. They were masking noise, whose size followed a fleet scale that the faulty site had inflated.
+
+The range is 8 times the typical distance, which was the only value tried. It grows with the square root of the
+count, halfway between a straight and a saturated curve. The undone checks of slopes had removed the healthy
+holders of saturating curves, which a third of these fleets have.
+
+A cohort can hold two distant groups, such as two kinds of hardware without a `hardware` tag. So only a site that
+is itself well inside its range refuses rows outside one. The distant group keeps its peers.
+
+## Partly labelled sites beside empty rooms
+
+Two sites with the classes 0 to 2 gave each other an occupied class, so [neither searched again](bug-empty-rooms-shrink-distance-limit.md).
+Now a site searches again if most of its nearest three peers hold only class 0 and its cohort has more classes.
+Searching again with the old fleet scale failed, because the two sites were each other's only neighbours. The
+second search therefore measures the scale without the empty rooms, and its blend counts only if it loses no class.
+
+## Tags without a room type
+
+The median of the matching sites had a row for any class with three holders. Three rooms of other types that
+shared one count were therefore near the median of eight buses. It now has only the rows that most of them hold.
+
+## Cost
+
+Version 5 changed no site's MAE by over 0.05, among 1,968 generated sites (`deployment`, `faulty`, `six_sites`,
+`uneven`, `wrong_tags` and `night`, three generators, seeds from 1,201) and 852 recorded ones. So it repairs rare
+cases, and gains nothing on average. Those scenarios' faulty sites are too mild to leave a range.
+
+CPU seconds for 4,000 typical uploads, alternately, on a busy machine: 0.89, 0.90 and 1.10 before, and 0.92, 1.44
+and 0.90 after. The noise exceeds the cost, which is one more distance for each row.
+
+## What no rule can decide
+
+| Case | The other fleet with the same bytes | What remains |
+|---|---|---|
+| [A small error of a sole holder](bug-small-error-of-sole-holder-passes.md) | A feature that saturates | It reaches no other class, and the class has the support of one peer |
+| [A sole holder's offset](bug-sole-holder-offset-stays.md) | A holder whose class 0 alone has another gain | Part of it is removed. Removing all raised the error on recordings |
+| [A sole holder's steep first step](bug-steep-sole-holder-is-rejected.md) | A wrong class 0 | That class is left out |
+| [A right tag that the mean refutes](bug-right-tag-is-overruled.md) | A wrong tag | The site gets the type of its signal, and affects no other site |
+
+A cohort has no range without a room type, or with fewer than three holders of class 0. Version 4's screening alone
+applies there.
