@@ -99,6 +99,14 @@ install_haproxy() {
     return 1
 }
 
+install_strace() {
+    has_program strace && return
+    unpack_debian_package strace usr/bin/strace strace && return
+    echo "Could not get strace through apt-get. The fault matrix's slow disks fail until" \
+        "a program named strace is on PATH." >&2
+    return 1
+}
+
 install_chromium() {
     has_program chromium && return
     unpack_debian_package chromium usr/lib/chromium/chromium chromium chromium-common && return

@@ -7,9 +7,8 @@ import time
 
 import pytest
 
-from protoblend.membership.etcd.members import MemberStatus
 from tests.support.faults.cluster import log_step
-from tests.support.faults.etcd import open_etcd_client
+from tests.support.faults.etcd import get_raft_term
 from tests.support.faults.load import run_delta_load
 from tests.support.faults.scenarios import create_matrix, verify_recovery
 from tests.support.faults.slowness import SLOWDOWNS
@@ -32,11 +31,6 @@ CASES = [
     )
     + create_matrix([3], ["follower"], [resource], [severities[0], severities[-1]])
 ]
-
-
-async def get_raft_term(cluster, *names):
-    async with open_etcd_client(cluster, *names) as client:
-        return (await client.call("maintenance/status", {}, MemberStatus)).raft_term
 
 
 @pytest.mark.parametrize(("node_count", "role", "resource", "seconds"), CASES)
@@ -67,12 +61,6 @@ async def test_the_majority_does_not_wait_for_a_slow_node(
     later_uploads = [item for item in uploads if item.started_at > onset_time + RECOVERY_SECONDS]
     assert not [item for item in later_uploads if item.status >= 500]
     latencies = [item.finished_at - item.started_at for item in later_uploads if item.status == 201]
-    late_times = [
-        item.finished_at for item in uploads if item.finished_at - item.started_at > seconds
-    ]
-    late_times += [item.finished_at for item in uploads if item.status >= 500]
-    log_step(f"the last late upload ended {max([onset_time, *late_times]) - onset_time:.1f} s in")
-    log_step(f"the median latency after the recovery is {statistics.median(latencies):.3f} s")
     # A receipt that waits for the slow node takes longer than its delay.
     assert statistics.median(latencies) < seconds
 

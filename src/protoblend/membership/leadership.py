@@ -16,6 +16,8 @@ logger = logging.getLogger(__name__)
 
 # A call that fails sooner was refused, so its member is down and not slow.
 _MIN_TIMEOUT_SECONDS = 1.0
+# A transfer takes two round trips, so with longer ones it would only run into its timeout.
+_MAX_TRANSFER_ROUND_TRIP_SECONDS = 1.0
 # With fewer aggregators, a majority includes the slow one.
 _MIN_AGGREGATOR_COUNT = 3
 
@@ -56,24 +58,26 @@ class LeadershipMonitor:
         self._probes: dict[str, _MemberProbe] = {}
         self._window = LatencyWindow()
         self._backoff = TransferBackoff()
-        self._is_transferring = False
+        self._is_replacing_leader = False
 
     async def check_members(self) -> None:
         """Take one sample, act on it, and start the calls for the next."""
         self._add_sample()
-        if not self._is_transferring and (leader_name := self._find_leader_name()):
-            successor_name = self._choose_successor(leader_name)
-            self._backoff.record_leader(leader_name, successor_name is not None, time.monotonic())
-            # The leader's node has the faster link to its member, and the successor's the free CPU.
-            is_involved = successor_name and self._own_name in (leader_name, successor_name)
-            if (
-                successor_name
-                and is_involved
-                and self._backoff.is_transfer_allowed(time.monotonic())
-            ):
-                self._is_transferring = True
-                spawn_task(self._transfer(self._probes[leader_name], self._probes[successor_name]))
+        if not self._is_replacing_leader and (leader_name := self._find_leader_name()):
+            self._check_leader(leader_name)
         self._start_probes()
+
+    def _check_leader(self, leader_name: str) -> None:
+        successor_name, now = self._choose_successor(leader_name), time.monotonic()
+        self._backoff.record_leader(leader_name, successor_name is not None, now)
+        if successor_name is None or not self._backoff.is_transfer_allowed(now):
+            return
+        # The leader's node has the faster link to its member, and the successor's the free CPU.
+        if self._own_name in (leader_name, successor_name):
+            self._is_replacing_leader = True
+            spawn_task(
+                self._replace_leader(self._probes[leader_name], self._probes[successor_name])
+            )
 
     def _add_sample(self) -> None:
         heartbeats, now = self._heartbeats.get_live_heartbeats(), time.monotonic()
@@ -85,7 +89,8 @@ class LeadershipMonitor:
             sample[name] = None if seconds is None else seconds + flush_seconds.get(name, 0.0)
         self._window.add_sample(sample)
         for name in self._window.slow_names - self._heartbeats.own_slow_names:
-            logger.warning("%s is slow; seconds for an etcd call and a flush: %s", name, sample)
+            seconds_by_name = {key: value and round(value, 3) for key, value in sample.items()}
+            logger.warning("%s is slow; seconds for a call and a flush: %s", name, seconds_by_name)
         self._heartbeats.own_slow_names = self._window.slow_names
 
     def _start_probes(self) -> None:
@@ -137,20 +142,33 @@ class LeadershipMonitor:
             leader_name, reports, len(self._probes), eligible_names - unfit_names
         )
 
-    async def _transfer(self, leader: _MemberProbe, successor: _MemberProbe) -> None:
+    async def _replace_leader(self, leader: _MemberProbe, successor: _MemberProbe) -> None:
+        try:
+            if (failure := await self._try_transfer(leader, successor)) and self._must_step_down():
+                logger.warning("restarting the slow etcd member, which still leads: %s", failure)
+                self._kill_member()
+        finally:
+            # These may predate the change.
+            for probe in self._probes.values():
+                probe.status = None
+            self._is_replacing_leader = False
+
+    async def _try_transfer(self, leader: _MemberProbe, successor: _MemberProbe) -> str | None:
+        """Return why the transfer failed, or None if it succeeded."""
         names = leader.address.name, successor.address.name
+        seconds = successor.get_latency_seconds(time.monotonic()) or 0.0
+        if seconds > _MAX_TRANSFER_ROUND_TRIP_SECONDS:
+            return f"a round trip to {successor.address.name} takes {seconds:.1f} s"
         logger.warning("transferring etcd's leadership from %s, which is slow, to %s", *names)
         try:
             await self._members.transfer_leadership(leader.address, successor.member_id)
         except UnavailableError as error:
-            # The successor may have died, and the majority may then need this member.
-            is_own = self._find_leader_name() == leader.address.name == self._own_name
-            is_leading = leader.status is not None and leader.status.is_leader
-            if is_own and is_leading and self._choose_successor(self._own_name):
-                logger.warning("restarting the slow etcd member: the transfer failed: %s", error)
-                self._kill_member()
-        finally:
-            # These may predate the transfer.
-            for probe in self._probes.values():
-                probe.status = None
-            self._is_transferring = False
+            return f"the transfer failed: {error}"
+        return None
+
+    def _must_step_down(self) -> bool:
+        """The successor may have died meanwhile, and the majority may then need this member."""
+        if self._find_leader_name() != self._own_name:
+            return False
+        status = self._probes[self._own_name].status
+        return bool(status and status.is_leader and self._choose_successor(self._own_name))

@@ -6,6 +6,7 @@ from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
+from protoblend.membership.etcd.members import MemberStatus
 
 
 @contextlib.asynccontextmanager
@@ -17,3 +18,8 @@ async def open_etcd_client(cluster, *names):
     urls = [node.format_url(node.etcd_client_port) for node in nodes]
     async with HttpClient(tls.node_client) as http_client:
         yield EtcdClient(http_client, lambda: urls)
+
+
+async def get_raft_term(cluster, *names):
+    async with open_etcd_client(cluster, *names) as client:
+        return (await client.call("maintenance/status", {}, MemberStatus)).raft_term

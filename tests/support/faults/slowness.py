@@ -88,4 +88,35 @@ async def throttle_processes(cluster, name, seconds):
         await cycles
 
 
-SLOWDOWNS = {"link": delay_link, "disk": delay_flushes, "cpu": throttle_processes}
+@contextlib.asynccontextmanager
+async def share_core(cluster, name, process_count):
+    """Move the node to one core, with `process_count` busy processes."""
+    cores = os.sched_getaffinity(0)
+
+    def set_affinity(pids, allowed_cores):
+        for path in (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*")):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(path.name), allowed_cores)
+
+    # The scheduler may divide a core among sessions first, and each node has its own.
+    command = "sh", "-c", "while :; do :; done"
+    processes = []
+    try:
+        for _ in range(int(process_count)):
+            processes.append(subprocess.Popen(command, start_new_session=True))
+            set_affinity([processes[-1].pid], {max(cores)})
+        set_affinity(list_node_pids(cluster, name), {max(cores)})
+        yield
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+    set_affinity(list_node_pids(cluster, name), cores)
+
+
+SLOWDOWNS = {
+    "link": delay_link,
+    "disk": delay_flushes,
+    "cpu": throttle_processes,
+    "core": share_core,
+}
