@@ -159,6 +159,13 @@ def page(viewer_token, anonymous_page):
     return anonymous_page
 
 
+@pytest.fixture
+def admin_page(api, anonymous_page):
+    sign_in(anonymous_page, api.cluster.admin_token)
+    expect(anonymous_page.locator("main")).to_be_visible()
+    return anonymous_page
+
+
 def sign_in(page, token):
     page.get_by_label("Admin token").fill(token)
     page.get_by_label("Admin token").press("Enter")
@@ -263,8 +270,8 @@ def test_each_problem_is_listed_in_its_category(api, page):
     expect(page.get_by_role("button", name="Next")).to_be_disabled()
 
 
-def test_an_explanation_shows_peers_or_the_reason_for_none(page):
-    explanation = page.locator("#explanation")
+def test_an_explanation_shows_peers_or_the_reason_for_none(admin_page):
+    page, explanation = admin_page, admin_page.locator("#explanation")
     page.locator("#sites").get_by_role("button", name="huge").click()
     expect(explanation.locator("tbody tr").first).to_contain_text("Left out: ")
     for site_id, text in [
@@ -278,6 +285,37 @@ def test_an_explanation_shows_peers_or_the_reason_for_none(page):
         page.get_by_label("Site ID").fill(site_id)
         page.get_by_label("Site ID").press("Enter")
         expect(explanation).to_contain_text(text)
+
+
+def test_a_viewer_sees_a_site_s_tags_but_no_class(page):
+    page.get_by_label("Site ID").fill("hotel-3")
+    page.get_by_label("Site ID").press("Enter")
+    explanation = page.locator("#explanation")
+    expect(explanation).to_contain_text("room_type: hotel")
+    expect(explanation).to_contain_text("Only an admin sees its samples and peers")
+    expect(explanation.locator("table")).to_have_count(0)
+    expect(page.locator("#visits th")).to_have_text(["Site", "Cohort", "Why"])
+
+
+def test_the_cohort_table_sorts_by_mouse_and_by_keyboard(page):
+    def expect_order(heading, direction, room_types):
+        expect(page.locator("#cohorts td:first-child bdi:first-child")).to_have_text(room_types)
+        expect(page.locator("#cohorts th[aria-sort]")).to_have_text([heading])
+        expect(page.locator("#cohorts th[aria-sort]")).to_have_attribute("aria-sort", direction)
+
+    expect_order("Sharing", "ascending", ["hotel", "bus", MARKUP, "untagged"])
+    page.locator("#cohorts").get_by_role("button", name="Sharing").click()
+    # Cohorts without a value stay last.
+    expect_order("Sharing", "descending", ["bus", "hotel", MARKUP, "untagged"])
+    for _ in range(6):
+        page.keyboard.press("Tab")
+    page.keyboard.press("Enter")
+    expect_order("Sites", "ascending", ["untagged", MARKUP, "hotel", "bus"])
+    page.keyboard.press("Space")
+    expect_order("Sites", "descending", ["bus", "hotel", MARKUP, "untagged"])
+    expect(page.locator("#cohorts").get_by_role("button", name="Sites")).to_be_focused()
+    page.reload()
+    expect_order("Sites", "descending", ["bus", "hotel", MARKUP, "untagged"])
 
 
 def test_tags_are_shown_as_text(page):
@@ -433,7 +471,8 @@ def test_the_page_works_when_each_request_reaches_another_node(api, page):
     expect(page.get_by_role("alert")).to_contain_text("Open it on another node")
 
 
-def test_a_large_fleet_is_sampled_and_its_small_cohorts_are_left_out(api, page):
+def test_a_large_fleet_is_sampled_and_its_small_cohorts_are_left_out(api, admin_page):
+    page = admin_page
     bodies = list(create_fleet().values())[:COHORT_SIZE]
     site_ids = [f"many-{index}" for index in range(60)]
     api.change_sites(site_ids)
@@ -450,7 +489,7 @@ def test_a_large_fleet_is_sampled_and_its_small_cohorts_are_left_out(api, page):
 
 
 def test_the_heat_map_and_the_visits_rest_on_the_fleet_of_the_last_day(api, page):
-    visits = page.locator("#visits td:nth-child(2)")
+    visits = page.locator("#visits td:first-child")
     expect(page.locator("#report h3")).to_contain_text("over 2 rounds")
     expect(visits).to_have_text(["moved"])
     expected = fetch_summary(api, api.cluster.urls[0])["heat_map"]
@@ -482,7 +521,8 @@ def test_the_gain_chart_spans_the_rounds_that_have_been_merged(api, page):
     expect(page.locator("#report svg path").last).to_have_attribute("d", re.compile(r"^M0\.0,"))
 
 
-def test_the_longest_site_id_fits_a_phone(api, page):
+def test_the_longest_site_id_fits_a_phone(api, admin_page):
+    page = admin_page
     site_ids = [f"{'W' * 63}{index}" for index in range(3)]
     api.change_sites(site_ids)
     for site_id in site_ids:
@@ -499,8 +539,9 @@ def test_the_longest_site_id_fits_a_phone(api, page):
         assert page.locator(panel).evaluate("item => item.scrollWidth <= item.clientWidth"), panel
 
 
-def test_an_explanation_has_its_round_all_classes_and_all_peers(api, page):
+def test_an_explanation_has_its_round_all_classes_and_all_peers(api, admin_page):
     """With `fedproto`, every site is a peer: more than one response lists."""
+    page = admin_page
     site_ids = [f"crowd-{index}" for index in range(260)]
     body = {
         "space": "test",

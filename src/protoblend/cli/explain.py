@@ -42,6 +42,8 @@ def explain_site(
     print_line()
     if site.latest_round is None:
         print_line("It has no blend yet: it took part in no round that this cluster has closed.")
+    elif explanation.is_redacted:
+        print_line("Only an admin sees its samples and peers, because they show its labels.")
     elif not explanation.classes:
         print_line(f"Its latest round, {site.latest_round}, is past retention or has no classes.")
     else:

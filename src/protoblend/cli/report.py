@@ -27,6 +27,13 @@ _VERDICTS = {
     "unclear": "no clear effect",
     "unmeasured": "not measured",
 }
+_LABEL_GROUPS = {
+    "none": "none above 0",
+    "few": "few",
+    "many": "enough to measure",
+    "no_blend": "any, but no blend",
+    "all": "(all)",
+}
 
 
 def show_report(
@@ -38,6 +45,12 @@ def show_report(
     only_visits: Annotated[
         bool, typer.Option("--visits", help="Show only the labelling visits, all of them.")
     ] = False,
+    by_labels: Annotated[
+        bool,
+        typer.Option(
+            "--by-labels", help="Show only the gain of sites with no, few and many labels."
+        ),
+    ] = False,
     as_json: JsonOption = False,
     as_csv: Annotated[
         bool, typer.Option("--csv", help="Print CSV: one row for each cohort and period.")
@@ -46,9 +59,13 @@ def show_report(
     """Show whether sharing helps, how well each cohort counts, and where to label next."""
     if as_json and as_csv:
         raise typer.BadParameter("pass --json or --csv, not both")
+    if only_visits and by_labels:
+        raise typer.BadParameter("pass --visits or --by-labels, not both")
     since_seconds = _parse_duration(since)
     report = call_cluster(cluster, lambda client: client.get_report(since_seconds))
-    if as_json:
+    if by_labels:
+        _print_label_groups(report, as_json, as_csv)
+    elif as_json:
         print_json(report.labelling_visits if only_visits else report)
     elif as_csv:
         _print_csv(_list_visit_rows(report) if only_visits else _list_history_rows(report))
@@ -81,7 +98,8 @@ def _print_outcomes(report: "FleetReport") -> None:
     print_line(
         f"{format_count(report.round_count, 'round')}, closed from "
         f"{format_time(history[0].first_closed_at)} to {format_time(history[-1].last_closed_at)}. "
-        "ERROR is the held-out MAE and GAIN what blends remove from it, in people."
+        "ERROR is the held-out MAE of the sites that measure it. GAIN is what blends remove from "
+        "a site's error, in people."
     )
     print_table(
         [
@@ -98,7 +116,7 @@ def _format_group(group: "GroupOutcome") -> list[str | None]:
 
     shares = group.helped_share, group.hurt_share, group.unmeasured_share
     site_count = group.enrolled_site_count if group.site_count is None else group.site_count
-    margin = "" if group.gain_margin is None else f" ± {group.gain_margin:.2f}"
+    gain, margin, change = group.get_judged_gain()
     return [
         {"fleet": "(all)", "other": "(other)"}.get(group.scope, group.room_type or None),
         group.hardware or None,
@@ -107,10 +125,50 @@ def _format_group(group: "GroupOutcome") -> list[str | None]:
         None if group.error is None else f"{group.error:.2f}",
         format_share(group.unreliable_share),
         _VERDICTS[group.verdict],
-        None if group.gain is None else f"{group.gain:+z.2f}{margin}",
+        _format_gain(gain, margin),
         *map(format_share, shares),
-        group.trend + ("" if group.gain_change is None else f" ({group.gain_change:+z.2f})"),
+        group.trend + ("" if change is None else f" ({change:+z.2f})"),
     ]
+
+
+def _format_gain(gain: float | None, margin: float | None) -> str | None:
+    suffix = "" if margin is None else f" ± {margin:.2f}"
+    return None if gain is None else f"{gain:+z.2f}{suffix}"
+
+
+def _print_label_groups(report: "FleetReport", as_json: bool, as_csv: bool) -> None:
+    """The last row is the mean of the others, weighted by their sites."""
+    from protoblend.protocol.reports import LabelGroup
+
+    fleet, groups = report.fleet, list(report.label_groups)
+    if groups and fleet.estimated_gain is not None and fleet.estimated_gain_margin is not None:
+        estimate = fleet.estimated_site_count, fleet.estimated_gain, fleet.estimated_gain_margin
+        groups.append(LabelGroup("all", *estimate, None))
+    names = LabelGroup.__struct_fields__
+    if as_json:
+        print_json(groups)
+    elif as_csv:
+        _print_csv([[*names], *([getattr(group, name) for name in names] for group in groups)])
+    elif not groups:
+        print_line(
+            "The gain by labels is unknown. It needs 3 well-labelled sites of version 0.4.0 or "
+            "later that have a blend."
+        )
+    else:
+        print_line(report.summary[0])
+        print_line()
+        print_line("ERROR is the MAE with blends and GAIN what they remove from it, in people.")
+        print_table(
+            ["LABELS", "SITES", "ERROR", "GAIN"],
+            (
+                [
+                    *(_LABEL_GROUPS[group.labels], f"{group.site_count:,}"),
+                    None if group.error is None else f"{group.error:.2f}",
+                    _format_gain(group.gain, group.gain_margin),
+                ]
+                for group in groups
+            ),
+        )
 
 
 def _print_unreliable_sites(report: "FleetReport") -> None:
@@ -139,7 +197,7 @@ def _print_visits(report: "FleetReport", visit_count: int) -> None:
         (
             [
                 *(rank, visit.site_id, visit.room_type or None, visit.hardware or None),
-                *(format_ranges(visit.counts), visit.reason),
+                *(format_ranges(visit.counts) or None, visit.reason),
             ]
             for rank, visit in enumerate(report.labelling_visits[:visit_count], 1)
         ),

@@ -14,7 +14,12 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from protoblend.protocol.reports import LabellingVisit, UnreliableSite
+from protoblend.protocol.reports import (
+    MIN_ANONYMOUS_SITE_COUNT,
+    LabelGroup,
+    LabellingVisit,
+    UnreliableSite,
+)
 
 HOUR_SECONDS = 3600
 DAY_SECONDS = 86400
@@ -22,9 +27,10 @@ MAX_COHORT_COUNT = 64
 _MAX_ROUND_COUNT = 36
 _MAX_HOUR_COUNT = 48
 _MAX_DAY_COUNT = 90
-# The fields of a `Tally` that a node of feature level 2 or 3 decodes.
+# The fields of a `Tally` that a node of feature level 2, 3 or 4 decodes.
 _LEVEL_2_FIELD_COUNT = 12
 _LEVEL_3_FIELD_COUNT = 16
+_LEVEL_4_FIELD_COUNT = 22
 
 # `room_type` and `hardware`, or None for all cohorts beyond the largest `MAX_COHORT_COUNT`.
 CohortKey = tuple[str, str] | None
@@ -61,6 +67,29 @@ class Tally(NamedTuple):
     # A round's weight is its squared `gain_change`. The second sum is of weight * compared sites.
     change_weight_sum: float = 0.0
     weighted_site_count_sum: float = 0.0
+    # Level 5. Absent sites count with their last upload, except as participants or device faults.
+    absent_count: int = 0
+    absent_measured_count: int = 0
+    absent_helped_count: int = 0
+    absent_hurt_count: int = 0
+    # What the margin of `gain_sum` allows for a bias of the sites' measurements.
+    bias_margin_sum: float = 0.0
+    # The estimate that includes sites with few labels: see `EstimateSums`. Then its total change.
+    estimated_count: int = 0
+    estimated_gain_sum: float = 0.0
+    estimated_squared_margin_sum: float = 0.0
+    estimated_bias_margin_sum: float = 0.0
+    estimated_change_sum: float = 0.0
+    squared_change_margin_sum: float = 0.0
+
+    @property
+    def has_estimate(self) -> bool:
+        return self.estimated_count >= MIN_ANONYMOUS_SITE_COUNT * max(self.round_count, 1)
+
+    @property
+    def known_count(self) -> int:
+        """The sites whose upload is in the sums."""
+        return self.participating_count + self.absent_count
 
     @property
     def measured_round_count(self) -> int:
@@ -77,7 +106,7 @@ _Values = tuple[int | float, ...]
 # By descending `enrolled_count`.
 StoredTallies = tuple[tuple[CohortKey, _Values], ...]
 _ZEROS: _Values = Tally()
-_FIELD_COUNTS = _LEVEL_2_FIELD_COUNT, _LEVEL_3_FIELD_COUNT, len(_ZEROS)
+_FIELD_COUNTS = _LEVEL_2_FIELD_COUNT, _LEVEL_3_FIELD_COUNT, _LEVEL_4_FIELD_COUNT, len(_ZEROS)
 
 
 class Period(msgspec.Struct, frozen=True, array_like=True):
@@ -116,6 +145,9 @@ class Shortlists(msgspec.Struct, frozen=True):
     # The first few of `unreliable_site_count`.
     unreliable_sites: list[UnreliableSite] = []
     unreliable_site_count: int = 0
+    # Level 5: the estimated gains by labels, and the `ChangeRevisions.current` of the lists.
+    label_groups: list[LabelGroup] | msgspec.UnsetType = msgspec.UNSET
+    revision: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class OutcomeHistory(msgspec.Struct):

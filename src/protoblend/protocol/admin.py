@@ -270,3 +270,5 @@ class SiteExplanation(msgspec.Struct, kw_only=True):
     # The site's own sample count by class, in its latest closed round.
     sample_counts: dict[int, int] = {}
     classes: list[ClassExplanation] = []
+    # A viewer gets neither of those two, and no digest.
+    is_redacted: bool = False

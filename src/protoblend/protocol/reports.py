@@ -1,7 +1,7 @@
 """The outcome report: whether sharing helps, for which cohorts, and whether that is changing.
 
 A gain is a site's held-out MAE without blends minus that with them, in people. Each site counts
-once for each round.
+once for each round, and an absent site counts with its last upload.
 """
 
 from typing import Literal
@@ -13,9 +13,14 @@ from protoblend.protocol.limits import CLASS_COUNT
 DEFAULT_REPORT_SECONDS = 7 * 86400
 # The counts of a site with a higher held-out MAE, in people, are unreliable.
 MAX_RELIABLE_ERROR = 2.0
+# The estimated gain and the blend weights of fewer sites would show how each is labelled.
+MIN_ANONYMOUS_SITE_COUNT = 5
 
 Verdict = Literal["helping", "hurting", "unclear", "unmeasured"]
 Trend = Literal["improving", "worsening", "steady", "unknown"]
+# No label above 0; too few to measure a gain; enough; the site counts without a blend;
+# and the total, which only `protoblend report --by-labels` adds.
+LabelGroupName = Literal["none", "few", "many", "no_blend", "all"]
 
 
 class Outcome(msgspec.Struct, kw_only=True):
@@ -30,22 +35,25 @@ class Outcome(msgspec.Struct, kw_only=True):
     # The mean gain of the measured sites, and the half-width of its 95% confidence interval.
     gain: float | None
     gain_margin: float | None
-    # Shares of the participating sites. These four add up to 1.
+    # Shares of the sites that have uploaded. These four add up to 1.
     helped_share: float | None
     hurt_share: float | None
     unchanged_share: float | None
     unmeasured_share: float | None
     # The share that are unmeasured and upload no class.
     unlabelled_share: float | None
-    # Shares of the participating sites that count without their blends.
+    # Shares that count without their blends.
     shadow_share: float | None
     fallback_share: float | None
-    # The share that report a duplicate site ID, a moved device or a stuck sensor.
+    # The share of the participating sites that report a fault of their device.
     device_fault_share: float | None
     # The mean held-out MAE of the sites that report one, in people.
     error: float | None = None
     # Of the sites that report an error or a status, the share whose counts are unreliable.
     unreliable_share: float | None = None
+    # The mean gain including sites with too few labels to measure it, and its 95% margin.
+    estimated_gain: float | None = None
+    estimated_gain_margin: float | None = None
 
 
 class PeriodOutcome(Outcome, kw_only=True):
@@ -60,19 +68,40 @@ class PeriodOutcome(Outcome, kw_only=True):
 
 
 class GroupOutcome(Outcome, kw_only=True):
-    """The fleet or one cohort over all rounds of the report."""
+    """The fleet or one cohort over the report's rounds. Shares and estimates are the latest."""
 
     # `other` pools the smallest cohorts. The tags are empty unless a cohort's sites have them.
     scope: Literal["fleet", "cohort", "other"]
     room_type: str
     hardware: str
+    # Both judge the estimated gain or, without one, the measured gain.
     verdict: Verdict
+    trend: Trend
     # The gain of the later half of the rounds minus that of the earlier half.
     gain_change: float | None
-    trend: Trend
     history: list[PeriodOutcome]
     # The sites in the report's last round. None from a node of version 0.2.0.
     site_count: int | None = None
+    # The sites that `estimated_gain` covers, and by how much it changed over the report's rounds.
+    estimated_site_count: int = 0
+    estimated_gain_change: float | None = None
+
+    def get_judged_gain(self) -> tuple[float | None, float | None, float | None]:
+        """Return the gain, margin and change behind `verdict` and `trend`."""
+        if self.estimated_gain is None:
+            return self.gain, self.gain_margin, self.gain_change
+        return self.estimated_gain, self.estimated_gain_margin, self.estimated_gain_change
+
+
+class LabelGroup(msgspec.Struct, frozen=True):
+    """The sites with one amount of labels, in the newest summarized round."""
+
+    labels: LabelGroupName
+    site_count: int
+    gain: float
+    gain_margin: float
+    # The mean MAE with blends, in people.
+    error: float | None
 
 
 class LabellingVisit(msgspec.Struct, frozen=True):
@@ -81,7 +110,7 @@ class LabellingVisit(msgspec.Struct, frozen=True):
     site_id: str
     room_type: str
     hardware: str
-    # The occupancy counts to label as far as the room holds them, ascending.
+    # The occupancy counts to label as far as the room holds them, ascending. Empty for a viewer.
     counts: tuple[int, ...]
     # The expected benefit to the fleet. Only the ratio of two scores has a meaning.
     score: float
@@ -109,6 +138,8 @@ class FleetReport(msgspec.Struct, kw_only=True):
     # At most 20: faulty devices first, then by descending error.
     unreliable_sites: list[UnreliableSite] = []
     unreliable_site_count: int = 0
+    # The parts of `fleet.estimated_gain`.
+    label_groups: list[LabelGroup] = []
 
 
 def format_cohort(room_type: str, hardware: str) -> str:

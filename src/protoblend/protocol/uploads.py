@@ -29,9 +29,11 @@ STATUS_TAG_PREFIX = "protoblend."
 MODE_TAG = STATUS_TAG_PREFIX + "mode"
 # Held-out MAE without blends minus held-out MAE with them, as a decimal number.
 GAIN_TAG = STATUS_TAG_PREFIX + "gain"
-# Held-out MAE of single rows with the counter in use, as a decimal number.
+# Held-out MAE with the counter in use, as a decimal number.
 ERROR_TAG = STATUS_TAG_PREFIX + "error"
-# "ok", or why the site's counts are unreliable: "uncalibrated", "moved" or "stuck".
+# See scores.py.
+SCORES_TAG = STATUS_TAG_PREFIX + "scores"
+# "ok", or why the site's counts are unreliable, such as "uncalibrated", "moved" or "stuck".
 STATUS_TAG = STATUS_TAG_PREFIX + "status"
 
 # The first algorithm version whose rounds accept an unlabelled mean.

@@ -103,7 +103,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
             follower, clock, replication.archive, replication.reader, rounds.results, committer
         ),
         SpaceRoutes(follower, views.tables),
-        DashboardRoutes(follower, heartbeats, activity, fleet),
+        DashboardRoutes(follower, heartbeats, activity, fleet, views.tables),
     )
     api_server = await _create_server([*api_routes, *page_routes], [report_problems])
     api_socket = socket.socket(socket.AF_UNIX)

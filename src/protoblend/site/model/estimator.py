@@ -13,9 +13,9 @@ from numpy.typing import ArrayLike, NDArray
 from protoblend.protocol.blends import PEERS_ONLY_TAG, Blend
 from protoblend.protocol.limits import MAX_TAG_COUNT
 from protoblend.protocol.uploads import (
-    ERROR_TAG,
     GAIN_TAG,
     MODE_TAG,
+    SCORES_TAG,
     STATUS_TAG,
     Upload,
     create_upload,
@@ -49,6 +49,7 @@ from protoblend.site.model.fitting import choose_blend, find_class_mean_rows
 from protoblend.site.model.history import BlendHistory, decay_support
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.samples import NO_LABEL, SampleWindow
+from protoblend.site.model.self_scoring import Scoring, advance_scoring, build_score_tags
 from protoblend.site.model.shared_mean import update_shared_mean
 from protoblend.site.model.state import (
     FORMAT_NAME,
@@ -97,6 +98,7 @@ class SiteModel:
         # The fit that counts, and the latest one, which may have been for an upload.
         self._counting_fit: Fit | None = None
         self._latest_fit: Fit | None = None
+        self._scoring: Scoring | None = None
         self.mode, self.capacity = mode, capacity
 
     @property
@@ -286,7 +288,8 @@ class SiteModel:
         samples, mean = state.window.samples[:0], None
         if self.mode != "none":
             fit = self._get_near_fit(self._latest_fit)
-            tags |= _build_status_tags(state, fit, MAX_TAG_COUNT - 1 - len(tags))
+            self._scoring = advance_scoring(state, self._scoring)
+            tags |= _build_status_tags(state, fit, self._scoring, MAX_TAG_COUNT - 1 - len(tags))
             samples = samples if fit.is_moved else state.window.select_published()
             # A sample may be older than the encoder.
             if len(samples) and not (is_finite := self._find_encodable(samples["features"])).all():
@@ -511,19 +514,19 @@ def _make_finite(rows: Rows) -> Rows:
     return rows if np.isfinite(rows).all() else np.where(np.isfinite(rows), rows, 0)
 
 
-def _build_status_tags(state: ModelState, fit: Fit, max_count: int) -> dict[str, str]:
+def _build_status_tags(
+    state: ModelState, fit: Fit, scoring: Scoring, max_count: int
+) -> dict[str, str]:
     """Return the first `max_count` of the tags that report the site's condition."""
-    local_error, shared_error, is_harmful = fit.validation
-    mode = "fallback" if is_harmful and state.mode == "sharing" else state.mode
+    mode = "fallback" if fit.is_blend_harmful and state.mode == "sharing" else state.mode
     fault = STUCK if state.unlabelled.is_stuck else MOVED if fit.is_moved else None
-    tags = {MODE_TAG: fault or mode}
     is_calibrated = fit.classifier is not None and fit.classifier.is_calibrated
-    if local_error is not None and shared_error is not None:
-        tags[GAIN_TAG] = f"{local_error - shared_error:.2f}"
-    tags[STATUS_TAG] = fault or (OK if is_calibrated else UNCALIBRATED)
-    error = shared_error if mode == "sharing" and shared_error is not None else local_error
-    if error is not None:
-        tags[ERROR_TAG] = f"{error:.1f}"
+    scores = build_score_tags(state, scoring, uses_blend=mode == "sharing")
+    tags = {MODE_TAG: fault or mode} | ({GAIN_TAG: scores[GAIN_TAG]} if GAIN_TAG in scores else {})
+    tags |= {STATUS_TAG: fault or (OK if is_calibrated else UNCALIBRATED)} | scores
+    if len(tags) >= max_count:
+        # A compact blend, which needs a tag too, matters more.
+        del tags[SCORES_TAG]
     return dict([*tags.items()][:max_count])
 
 

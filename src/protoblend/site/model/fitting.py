@@ -1,7 +1,5 @@
 """Fits a site's classifier to its samples, its blends and its unlabelled rows."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from protoblend.site.model.adaptation import Adaptation, adapt_to_rows, fit_without_rows
@@ -22,21 +20,13 @@ from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
 # Rows with more of their values at the minimum, as after a ReLU, understate the noise.
 _MAX_SPARSE_SHARE = 0.65
-# Errors are measured on this share of the samples, if they are at least this many.
+# A blend is checked on this share of the samples, if they are at least this many.
 _HELD_OUT_SHARE = 0.3
 _MIN_HELD_OUT_COUNT = 8
 # The site counts without its blend if that costs more than this many standard errors.
 _FALLBACK_Z_SCORE = 3.0
 # With fewer samples of a count above 0, a site is uncalibrated and cannot detect a move.
 _MIN_OCCUPIED_SAMPLE_COUNT = 8
-
-
-class Validation(NamedTuple):
-    """Mean absolute errors on held-out samples; None if those are too few, or without a blend."""
-
-    local_error: float | None = None
-    shared_error: float | None = None
-    is_harmful: bool = False
 
 
 def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> CountClassifier:
@@ -102,12 +92,14 @@ def choose_blend(data: SiteData) -> ClassMeans | None:
     return ScaledSite(data._replace(samples=data.samples.subsample())).choose_blend()[0]
 
 
-def validate_model(data: SiteData) -> Validation:
+def is_blend_harmful(data: SiteData) -> bool:
     """Fit to most samples with and without the blends, and count the others one by one."""
+    if data.history is None:
+        return False
     data = data._replace(samples=data.samples.subsample())
     held_out_count = int(_HELD_OUT_SHARE * len(data.labels))
     if held_out_count < _MIN_HELD_OUT_COUNT or not has_enough_labels(data.labels):
-        return Validation()
+        return False
     runs = np.cumsum(np.diff(data.labels, prepend=-1) != 0)
     is_held_out = np.arange(len(runs)) >= len(runs) - held_out_count
     if np.isin(data.labels[is_held_out], data.labels[~is_held_out]).mean() < 0.5 and runs[-1] > 2:
@@ -120,14 +112,9 @@ def validate_model(data: SiteData) -> Validation:
         classifier = fit_classifier(training._replace(history=history))
         return np.asarray(np.abs(classifier.estimate_counts(rows).counts - labels))
 
-    local_errors = compute_errors(None)
-    if data.history is None:
-        return Validation(float(local_errors.mean()))
-    shared_errors = compute_errors(data.history)
     # The errors within a run of one count are not independent.
-    run_gains = np.bincount(runs[is_held_out], local_errors - shared_errors)
-    is_harmful = run_gains.sum() < -_FALLBACK_Z_SCORE * np.linalg.norm(run_gains)
-    return Validation(float(local_errors.mean()), float(shared_errors.mean()), bool(is_harmful))
+    run_gains = np.bincount(runs[is_held_out], compute_errors(None) - compute_errors(data.history))
+    return bool(run_gains.sum() < -_FALLBACK_Z_SCORE * np.linalg.norm(run_gains))
 
 
 def _is_sparse(rows: Rows) -> bool:

@@ -7,7 +7,7 @@ import numpy as np
 from protoblend.site.model.arrays import Integers, Rows, find_finite_rows
 from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.coordinates import convert_rows, is_invertible
-from protoblend.site.model.fitting import Validation, detect_move, fit_classifier, validate_model
+from protoblend.site.model.fitting import detect_move, fit_classifier, is_blend_harmful
 from protoblend.site.model.labelled import SiteData
 from protoblend.site.model.sample_statistics import SampleSet
 from protoblend.site.model.samples import WINDOW_SIZE
@@ -46,7 +46,7 @@ class FitKey(NamedTuple):
 class Fit(NamedTuple):
     key: FitKey
     valid_indices: Integers
-    validation: Validation
+    is_blend_harmful: bool
     # None without a sample or a blend.
     unadapted: CountClassifier | None
     classifier: CountClassifier | None
@@ -63,15 +63,15 @@ def fit_state(state: ModelState, previous: Fit | None = None) -> Fit:
     indices = previous.valid_indices if previous else state.window.find_valid_indices()
     data = collect_data(state, indices)
     labelled = data.select_last_runs(0)
-    validation = previous.validation if previous else validate_model(labelled)
-    history = data.history if state.mode == "sharing" and not validation.is_harmful else None
+    is_harmful = previous.is_blend_harmful if previous else is_blend_harmful(labelled)
+    history = data.history if state.mode == "sharing" and not is_harmful else None
     if history is None and not len(data.labels):
-        return Fit(key, indices, validation, None, None, False)
+        return Fit(key, indices, is_harmful, None, None, False)
     unadapted = (
         previous.unadapted if previous else fit_classifier(labelled._replace(history=history))
     )
     classifier = fit_classifier(data._replace(history=history), unadapted)
-    return Fit(key, indices, validation, unadapted, classifier, detect_move(data))
+    return Fit(key, indices, is_harmful, unadapted, classifier, detect_move(data))
 
 
 def collect_data(state: ModelState, valid_indices: Integers | None = None) -> SiteData:

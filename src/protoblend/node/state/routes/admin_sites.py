@@ -20,6 +20,7 @@ from protoblend.node.state.access.issuer import Issuer
 from protoblend.node.state.routes import context
 from protoblend.node.state.views import inventory
 from protoblend.node.state.views.explanation import SiteExplainer
+from protoblend.node.state.views.redaction import redact_explanation
 from protoblend.protocol.admin import (
     SiteChange,
     SiteDeletion,
@@ -159,6 +160,8 @@ class InventoryRoutes:
         explanation = await self._explainer.explain_site(
             request.match_info["site_id"], after_round, peer_offset
         )
+        if request[context.OPERATOR].role != "admin":
+            explanation = redact_explanation(explanation)
         return context.create_response(request, explanation)
 
     def _create_audit_entry(

@@ -21,7 +21,10 @@ from protoblend.node.state.views.dashboard.messages import (
     SiteCategory,
     SitePage,
 )
-from protoblend.node.state.views.report.builder import build_report, select_shortlists
+from protoblend.node.state.views.redaction import redact_fleet, redact_report
+from protoblend.node.state.views.report.builder import build_report
+from protoblend.node.state.views.report.shortlists import load_shortlists
+from protoblend.node.state.views.table_loader import TableLoader
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS, FleetReport
 from protoblend.replication.follower import LogFollower
@@ -50,12 +53,18 @@ page_routes = web.RouteTableDef()
 
 class DashboardRoutes:
     def __init__(
-        self, follower: LogFollower, heartbeats: FailureDetector, activity: Activity, fleet: Fleet
+        self,
+        follower: LogFollower,
+        heartbeats: FailureDetector,
+        activity: Activity,
+        fleet: Fleet,
+        tables: TableLoader,
     ) -> None:
         self._follower = follower
         self._heartbeats = heartbeats
         self._activity = activity
         self._fleet = fleet
+        self._tables = tables
 
     @Operation(
         "GET /v1/admin/report",
@@ -70,9 +79,11 @@ class DashboardRoutes:
         )
         state = await self._follower.synchronize()
         start_time = self._heartbeats.get_cluster_time() - since
-        report = await asyncio.to_thread(
-            build_report, state.outcomes.list_periods(), select_shortlists(state), start_time
-        )
+        periods = state.outcomes.list_periods()
+        shortlists = await load_shortlists(state, self._tables)
+        report = await asyncio.to_thread(build_report, periods, shortlists, start_time)
+        if request[context.OPERATOR].role != "admin":
+            report = redact_report(report)
         return context.create_response(request, report, headers=_DATA_HEADERS)
 
     @Operation(
@@ -94,6 +105,8 @@ class DashboardRoutes:
     )
     async def get_fleet(self, request: web.Request) -> web.Response:
         status = await self._fleet.read_status()
+        if request[context.OPERATOR].role != "admin":
+            status = redact_fleet(status)
         return context.create_response(request, status, headers=_DATA_HEADERS)
 
     @Operation(

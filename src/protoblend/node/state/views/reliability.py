@@ -8,16 +8,13 @@ from protoblend.node.state.views.site_tags import DEVICE_FAULTS
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.reports import MAX_RELIABLE_ERROR
 
-# By the value of `STATUS_TAG`.
-_REASONS = {
-    "uncalibrated": "It has too few labels to calibrate its counts",
-    "moved": DEVICE_FAULTS["moved"],
-    "stuck": DEVICE_FAULTS["stuck"],
-}
+# By the value of `STATUS_TAG`. Any other value but "ok" is unreliable too.
+_REASONS = {"uncalibrated": "It has too few labels to calibrate its counts", **DEVICE_FAULTS}
+_RELIABLE_STATUSES = "", "ok"
 
 
 def select_unreliable_sites(table: SiteTable) -> Mask:
-    has_reason = table.select_sites(lambda profile: profile.status in _REASONS)
+    has_reason = table.select_sites(lambda profile: profile.status not in _RELIABLE_STATUSES)
     has_reason[list(table.stored_reasons)] = True
     return has_reason | (table.summaries["error"] > MAX_RELIABLE_ERROR)
 
@@ -34,9 +31,9 @@ def rank_unreliable_sites(table: SiteTable) -> Rows:
 
 
 def describe_unreliable_site(table: SiteTable, row: int) -> str:
-    error = table.summaries["error"][row]
+    error, status = table.summaries["error"][row], table.get_profile(row).status
     reasons = (
-        _REASONS.get(table.get_profile(row).status),
+        None if status in _RELIABLE_STATUSES else _REASONS.get(status, f"Its status is {status!r}"),
         f"Its held-out error is {error:.2f} people" if error > MAX_RELIABLE_ERROR else None,
     )
     return table.stored_reasons.get(row) or ". ".join(filter(None, reasons))

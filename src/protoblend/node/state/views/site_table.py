@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.rounds.index import Rows
+from protoblend.node.state.views.site_scores import create_unknown_scores
 from protoblend.node.state.views.site_tags import get_cohort
-from protoblend.node.state.views.summaries import SUMMARY, Profile, Summaries
+from protoblend.node.state.views.summaries import SUMMARY, Profile, Summaries, decode_scores
 from protoblend.protocol.admin import Cohort
 from protoblend.protocol.reports import UnreliableSite
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
@@ -40,6 +41,7 @@ class SiteTable(NamedTuple):
     # Whether the site has a valid token, and took part in a round of the last day.
     is_recent: Mask
     summaries: NDArray[np.void]
+    scores: NDArray[np.void]
     profiles: list[Profile]
     # Indices into `cohorts`, which is sorted.
     cohort_codes: NDArray[np.int32]
@@ -62,6 +64,11 @@ class SiteTable(NamedTuple):
 
     def select_sites(self, predicate: Callable[[Profile], bool]) -> Mask:
         return np.fromiter(map(predicate, self.profiles), bool).take(self.summaries["profile"])
+
+    def select_known_sites(self) -> Mask:
+        """Return the participants, and the sites with a valid token and a summarized upload."""
+        has_upload = self.select_sites(lambda profile: profile.space != "")
+        return self.is_participating | (self.sites.has_token & has_upload)
 
     def select_expired_sites(self) -> Mask:
         """Return the sites of the last day whose upload this node could no longer read."""
@@ -109,6 +116,7 @@ class TableBuilder:
         self._sites = sites
         self._summaries = np.zeros(len(sites.site_ids), SUMMARY)
         self._summaries["gain"] = self._summaries["error"] = np.nan
+        self._scores = create_unknown_scores(len(sites.site_ids))
         profiles = previous.profiles if previous else [Profile()]
         self._codes = {profile: code for code, profile in enumerate(profiles)}
         if previous:
@@ -117,6 +125,8 @@ class TableBuilder:
             # NumPy holds the GIL while it copies whole records.
             for name in SUMMARY.names or ():
                 self._summaries[name][rows] = previous.summaries[name][sources]
+            for name in self._scores.dtype.names or ():
+                self._scores[name][rows] = previous.scores[name][sources]
 
     def add_summaries(self, parts: list[Summaries], table_rows: Rows | None = None) -> None:
         """`table_rows` maps the rows of `parts` to those of the table, if they differ."""
@@ -125,7 +135,9 @@ class TableBuilder:
             records = np.frombuffer(part.records, SUMMARY).copy()
             records["profile"] = np.array(codes, np.int32)[records["profile"]]
             rows = np.frombuffer(part.rows, "<i8")
-            self._summaries[rows if table_rows is None else table_rows[rows]] = records
+            rows = rows if table_rows is None else table_rows[rows]
+            self._summaries[rows] = records
+            self._scores[rows] = decode_scores(part.scores, len(rows))
 
     def build_table(
         self,
@@ -152,6 +164,7 @@ class TableBuilder:
             is_participating,
             self._sites.has_token & (self._sites.latest_rounds >= first_recent_round),
             self._summaries,
+            self._scores,
             profiles,
             key_codes.take(np.searchsorted(unique_keys, keys)),
             list(codes),

@@ -13,6 +13,7 @@ DEVICE_FAULTS = {
     "Enroll one under a new ID",
     "moved": "Its measurements no longer come from the room that was labelled. Label it again",
     "stuck": "Its sensor is stuck or dead",
+    "no_data": "Its sensor sends no rows",
 }
 _UNKNOWN_COHORT = Cohort()
 

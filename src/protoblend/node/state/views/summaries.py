@@ -1,4 +1,4 @@
-"""Reduces uploads to the 24 bytes that the report and the dashboard need of each.
+"""Reduces uploads to the 42 bytes that the report and the dashboard need of each.
 
 A node holds the uploads of its own shards in memory, so the nodes share a large request.
 """
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from protoblend.node.state.rounds.index import ReceiptIndex, Rows
 from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.views.live_nodes import LiveNodes
+from protoblend.node.state.views.site_scores import SCORES, create_unknown_scores, read_scores
 from protoblend.node.state.views.site_tags import get_cohort, parse_error, parse_gain
 from protoblend.protocol.uploads import MODE_TAG, STATUS_TAG, Upload
 
@@ -42,6 +43,8 @@ class Summaries(msgspec.Struct):
     # A `SUMMARY` for each row, whose `profile` is an index into `profiles`.
     records: bytes
     profiles: list[Profile]
+    # A `SCORES` for each row. Empty if they are unknown, as from release 0.3.1.
+    scores: bytes = b""
 
 
 class SummaryRequest(msgspec.Struct):
@@ -52,7 +55,7 @@ class SummaryRequest(msgspec.Struct):
 
 def summarize_uploads(rows: Rows, uploads: Iterable[Upload]) -> Summaries:
     codes: dict[tuple[str, str, str, int, str, str], int] = {}
-    records = []
+    records, scores = [], []
     for upload in uploads:
         tags = upload.tags
         mode, status = tags.get(MODE_TAG, ""), tags.get(STATUS_TAG, "")
@@ -62,7 +65,10 @@ def summarize_uploads(rows: Rows, uploads: Iterable[Upload]) -> Summaries:
         # One class calibrates no site. Release 0.2.0 sends no status, and a fault replaces it.
         gain = math.nan if len(upload.classes) == 1 and status != "ok" else parse_gain(tags)
         records.append((code, class_mask, gain, parse_error(tags)))
-    return _pack_summaries(rows, records, list(map(Profile._make, codes)))
+        scores.append(read_scores(upload, has_gain=not math.isnan(gain)))
+    summaries = _pack_summaries(rows, records, list(map(Profile._make, codes)))
+    summaries.scores = np.array(scores, SCORES).tobytes()
+    return summaries
 
 
 def summarize_cohorts(rows: Rows, cohorts: list[tuple[str, str]]) -> Summaries:
@@ -70,6 +76,10 @@ def summarize_cohorts(rows: Rows, cohorts: list[tuple[str, str]]) -> Summaries:
     codes: dict[tuple[str, str], int] = {}
     records = [(codes.setdefault(item, len(codes)), 0, math.nan, math.nan) for item in cohorts]
     return _pack_summaries(rows, records, [Profile(*cohort) for cohort in codes])
+
+
+def decode_scores(content: bytes, site_count: int) -> NDArray[np.void]:
+    return np.frombuffer(content, SCORES) if content else create_unknown_scores(site_count)
 
 
 def _pack_summaries(
@@ -97,7 +107,8 @@ class Summarizer:
             responses = await self._live_nodes.call_all(
                 "summarize-uploads", request, list[Summaries], _NODE_TIMEOUT_SECONDS
             )
-            parts = [part for response in responses.values() for part in response]
+            # Release 0.3.1 sends no scores, so its rows are read here.
+            parts = [part for response in responses.values() for part in response if part.scores]
         is_missing = is_requested.copy()
         for part in parts:
             is_missing[np.frombuffer(part.rows, "<i8")] = False

@@ -120,10 +120,8 @@ class SiteLists:
                 reason = DEVICE_FAULTS[table.get_profile(row).mode]
             case "unreliable":
                 reason = describe_unreliable_site(table, row)
-            case "isolated" if table.summaries["class_mask"][row]:
-                reason = "No site is similar enough, so its blend is empty"
             case "isolated":
-                reason = "It has no labels, and no peer is like it"
+                reason = "No site is similar enough, so its blend is empty"
             case "fallback" | "shadow":
                 reason = _describe_gain(float(table.summaries["gain"][row]))
         return f"{reason} (excluded)" if table.sites.is_excluded[row] else reason

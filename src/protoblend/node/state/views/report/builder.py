@@ -20,8 +20,9 @@ from protoblend.commit_log.outcomes import (
     pool_tallies,
     store_tallies,
 )
-from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.views.report.gains import (
+    compute_change_margin,
+    compute_estimate_margins,
     compute_gain_change,
     compute_margin,
     compute_sample_size,
@@ -40,6 +41,10 @@ _DECIMAL_COUNT = 4
 # A larger change of the gain that is within its margin is no evidence that the gain is steady.
 _MAX_STEADY_CHANGE = 0.1
 _MIN_POINT_COUNT = 24
+# These describe a state, which an average over rounds would misstate.
+_LATEST_FIELDS = tuple(
+    name for name in Outcome.__struct_fields__ if name.endswith("_share") or "estimated" in name
+)
 
 _FLEET = "fleet"
 # A cohort, or `_FLEET`.
@@ -67,16 +72,30 @@ def build_report(history: list[Period], shortlists: Shortlists, start_time: floa
         site_counts[key if key in total.totals else None] += tally.enrolled_count
 
     def build_group(key: CohortKey | str) -> GroupOutcome:
-        outcome = _compute_outcome(total, key)
+        tally = total.totals[key]
+        latest = next((x for x in reversed(total.series.get(key, [])) if x.known_count), Tally())
+        state = _compute_outcome(_Tallies({_FLEET: latest, key: latest}, {}), key)
+        outcome = msgspec.structs.replace(
+            _compute_outcome(total, key), **{name: getattr(state, name) for name in _LATEST_FIELDS}
+        )
         change = changes.get(key)
-        trend = _judge_trend(change, *(_compute_outcome(half, key) for half in halves))
+        estimated_count = latest.estimated_count // latest.round_count if latest.has_estimate else 0
+        estimated_change = _compute_rounded_ratio(tally.estimated_change_sum, estimated_count)
+        if estimated_change is None:
+            verdict = _judge_gain(outcome.gain, outcome.gain_margin)
+            trend = _judge_trend(change, *(_compute_outcome(half, key) for half in halves))
+        else:
+            verdict = _judge_gain(outcome.estimated_gain, outcome.estimated_gain_margin)
+            trend = _judge_change(
+                estimated_change, compute_change_margin(tally, latest), _MAX_STEADY_CHANGE
+            )
         room_type, hardware = key if isinstance(key, tuple) else ("", "")
         return GroupOutcome(
             **msgspec.structs.asdict(outcome),
             scope="fleet" if key == _FLEET else "cohort" if key else "other",
             room_type=room_type,
             hardware=hardware,
-            verdict=_judge_gain(outcome),
+            verdict=verdict,
             gain_change=change,
             trend=trend,
             history=[
@@ -85,6 +104,8 @@ def build_report(history: list[Period], shortlists: Shortlists, start_time: floa
                 if key in tallies.totals
             ],
             site_count=site_counts[key],
+            estimated_site_count=estimated_count,
+            estimated_gain_change=estimated_change,
         )
 
     fleet, *cohorts = map(build_group, total.totals)
@@ -97,17 +118,9 @@ def build_report(history: list[Period], shortlists: Shortlists, start_time: floa
         labelling_visits=shortlists.visits,
         unreliable_sites=shortlists.unreliable_sites,
         unreliable_site_count=shortlists.unreliable_site_count,
-    )
-
-
-def select_shortlists(state: ClusterState) -> Shortlists:
-    """Apply the exclusions and revocations since the newest round was summarized."""
-    stored = state.outcomes.get_shortlists()
-    sites = [site for site in stored.unreliable_sites if state.has_token(site.site_id)]
-    return Shortlists(
-        [visit for visit in stored.visits if state.is_shared(visit.site_id)],
-        sites,
-        stored.unreliable_site_count - len(stored.unreliable_sites) + len(sites),
+        label_groups=shortlists.label_groups
+        if fleet.estimated_site_count and shortlists.label_groups
+        else [],
     )
 
 
@@ -138,6 +151,8 @@ def _compute_outcome(tallies: _Tallies, key: CohortKey | str) -> Outcome:
     tally, round_count = tallies.totals.get(key) or Tally(), tallies.totals[_FLEET].round_count
     margin = compute_margin(tally, compute_sample_size(tallies.series.get(key, [])))
     participating_count, measured_count = tally.participating_count, tally.measured_count
+    known_count, estimated_count = tally.known_count, tally.estimated_count * tally.has_estimate
+    estimate_margin = math.hypot(*compute_estimate_margins(tally)) if estimated_count else None
     unchanged_count = measured_count - tally.helped_count - tally.hurt_count
     return Outcome(
         enrolled_site_count=_compute_rounded_ratio(tally.enrolled_count, round_count) or 0.0,
@@ -146,18 +161,18 @@ def _compute_outcome(tallies: _Tallies, key: CohortKey | str) -> Outcome:
         participation=_compute_rounded_ratio(participating_count, tally.enrolled_count),
         gain=_compute_rounded_ratio(tally.gain_sum, measured_count),
         gain_margin=None if margin is None else round(margin, _DECIMAL_COUNT),
-        helped_share=_compute_rounded_ratio(tally.helped_count, participating_count),
-        hurt_share=_compute_rounded_ratio(tally.hurt_count, participating_count),
-        unchanged_share=_compute_rounded_ratio(unchanged_count, participating_count),
-        unmeasured_share=_compute_rounded_ratio(
-            participating_count - measured_count, participating_count
-        ),
-        unlabelled_share=_compute_rounded_ratio(tally.unlabelled_count, participating_count),
-        shadow_share=_compute_rounded_ratio(tally.shadow_count, participating_count),
-        fallback_share=_compute_rounded_ratio(tally.fallback_count, participating_count),
+        helped_share=_compute_rounded_ratio(tally.helped_count, known_count),
+        hurt_share=_compute_rounded_ratio(tally.hurt_count, known_count),
+        unchanged_share=_compute_rounded_ratio(unchanged_count, known_count),
+        unmeasured_share=_compute_rounded_ratio(known_count - measured_count, known_count),
+        unlabelled_share=_compute_rounded_ratio(tally.unlabelled_count, known_count),
+        shadow_share=_compute_rounded_ratio(tally.shadow_count, known_count),
+        fallback_share=_compute_rounded_ratio(tally.fallback_count, known_count),
         device_fault_share=_compute_rounded_ratio(tally.device_fault_count, participating_count),
         error=_compute_rounded_ratio(tally.error_sum, tally.error_count),
         unreliable_share=_compute_rounded_ratio(tally.unreliable_count, tally.rated_count),
+        estimated_gain=_compute_rounded_ratio(tally.estimated_gain_sum, estimated_count),
+        estimated_gain_margin=estimate_margin and round(estimate_margin, _DECIMAL_COUNT),
     )
 
 
@@ -165,12 +180,12 @@ def _compute_rounded_ratio(numerator: float, denominator: int) -> float | None:
     return round(numerator / denominator, _DECIMAL_COUNT) + 0.0 if denominator else None
 
 
-def _judge_gain(outcome: Outcome) -> Verdict:
-    if outcome.gain is None:
+def _judge_gain(gain: float | None, margin: float | None) -> Verdict:
+    if gain is None:
         return "unmeasured"
-    if outcome.gain_margin is None or abs(outcome.gain) <= max(outcome.gain_margin, MIN_GAIN):
+    if margin is None or abs(gain) <= max(margin, MIN_GAIN):
         return "unclear"
-    return "helping" if outcome.gain > 0 else "hurting"
+    return "helping" if gain > 0 else "hurting"
 
 
 def _compute_gain_changes(earlier: _Tallies, later: _Tallies) -> dict[_GroupKey, float]:
@@ -190,7 +205,11 @@ def _compute_gain_changes(earlier: _Tallies, later: _Tallies) -> dict[_GroupKey,
 def _judge_trend(change: float | None, earlier: Outcome, later: Outcome) -> Trend:
     if change is None or earlier.gain_margin is None or later.gain_margin is None:
         return "unknown"
-    if abs(change) <= max(math.hypot(earlier.gain_margin, later.gain_margin), MIN_GAIN):
+    return _judge_change(change, math.hypot(earlier.gain_margin, later.gain_margin), MIN_GAIN)
+
+
+def _judge_change(change: float, margin: float, min_change: float) -> Trend:
+    if abs(change) <= max(margin, min_change):
         return "steady" if abs(change) <= _MAX_STEADY_CHANGE else "unknown"
     return "improving" if change > 0 else "worsening"
 

@@ -42,9 +42,33 @@ def compute_margin(tally: Tally, sample_size: float) -> float | None:
         return None
     mean = tally.gain_sum / tally.measured_count
     variance = max(tally.squared_gain_sum / tally.measured_count - mean**2, 0.0)
+    sampling_margin = compute_t_quantile(degrees) * math.sqrt(variance / degrees)
+    return math.hypot(sampling_margin, tally.bias_margin_sum / tally.measured_count)
+
+
+def compute_estimate_margins(tally: Tally) -> tuple[float, float]:
+    """Return the margins of the estimated mean gain for sampling and for bias.
+
+    Rounds repeat the same scores, so more of them reduce neither.
+    """
+    sampling_margin = math.sqrt(max(tally.estimated_squared_margin_sum, 0) * tally.round_count)
+    count = tally.estimated_count
+    return sampling_margin / count, tally.estimated_bias_margin_sum / count
+
+
+def compute_change_margin(total: Tally, latest: Tally) -> float:
+    """Return the margin of the estimate's change over `total`, which ends with `latest`.
+
+    The changes of many rounds mostly cancel, so the margin of the estimate itself bounds theirs.
+    """
+    site_count = latest.estimated_count / latest.round_count
+    margin = math.sqrt(total.squared_change_margin_sum) / site_count
+    return min(margin, compute_estimate_margins(latest)[0])
+
+
+def compute_t_quantile(degrees: float) -> float:
     is_listed = degrees <= len(_T_QUANTILES)
-    quantile = _T_QUANTILES[math.ceil(degrees) - 1] if is_listed else _NORMAL_QUANTILE + 3 / degrees
-    return quantile * math.sqrt(variance / degrees)
+    return _T_QUANTILES[math.ceil(degrees) - 1] if is_listed else _NORMAL_QUANTILE + 3 / degrees
 
 
 def compute_gain_change(earlier: Sequence[Tally], later: Sequence[Tally]) -> float | None:

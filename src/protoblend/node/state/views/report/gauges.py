@@ -43,7 +43,7 @@ def build_metrics(history: OutcomeHistory) -> list[Metric]:
         ),
         GaugeMetricFamily(
             "protoblend_device_faults",
-            "Sites that report a duplicate site ID, a moved device or a stuck sensor.",
+            "Sites that report a duplicate site ID, a moved device, or a stuck or silent sensor.",
             fleet[()].device_fault_count,
         ),
         *_build_families("fleet", [], fleet),
@@ -64,6 +64,11 @@ def _build_families(
         "Mean held-out MAE without blends minus with them, over the sites that report it.",
         labels=label_names,
     )
+    estimated_gains = GaugeMetricFamily(
+        f"protoblend_{scope}_estimated_gain",
+        "The mean gain including the sites with too few labels to measure it.",
+        labels=label_names,
+    )
     errors = GaugeMetricFamily(
         f"protoblend_{scope}_error",
         "Mean held-out MAE in people, over the sites that report it.",
@@ -71,25 +76,30 @@ def _build_families(
     )
     unreliable_sites = GaugeMetricFamily(
         f"protoblend_{scope}_unreliable_sites",
-        "Sites in the newest summarized round whose counts are unreliable.",
+        "Sites whose counts are unreliable, by their last upload.",
         labels=label_names,
     )
     for labels, tally in tallies.items():
+        measured_count = tally.measured_count - tally.absent_measured_count
+        helped_count = tally.helped_count - tally.absent_helped_count
+        hurt_count = tally.hurt_count - tally.absent_hurt_count
         for outcome, count in {
-            "helped": tally.helped_count,
-            "hurt": tally.hurt_count,
-            "unchanged": tally.measured_count - tally.helped_count - tally.hurt_count,
-            "unmeasured": tally.participating_count - tally.measured_count,
+            "helped": helped_count,
+            "hurt": hurt_count,
+            "unchanged": measured_count - helped_count - hurt_count,
+            "unmeasured": tally.participating_count - measured_count,
             "silent": tally.enrolled_count - tally.participating_count,
         }.items():
             sites.add_metric([*labels, outcome], count)
         if tally.measured_count:
             gains.add_metric(labels, tally.gain_sum / tally.measured_count)
+        if tally.has_estimate:
+            estimated_gains.add_metric(labels, tally.estimated_gain_sum / tally.estimated_count)
         if tally.error_count:
             errors.add_metric(labels, tally.error_sum / tally.error_count)
         if tally.rated_count:
             unreliable_sites.add_metric(labels, tally.unreliable_count)
-    return [sites, gains, errors, unreliable_sites]
+    return [sites, gains, estimated_gains, errors, unreliable_sites]
 
 
 def _escape_label(tag: str) -> str:

@@ -8,11 +8,14 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
-from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1, RecordOutcomes, RecordReport
-from protoblend.commit_log.outcomes import Shortlists
+import msgspec
+
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_4_0, RecordOutcomes, RecordReport
+from protoblend.commit_log.outcomes import Period, Shortlists
 from protoblend.node.state.rounds.results import RoundResults
+from protoblend.node.state.views.report.estimates import GainEstimator
 from protoblend.node.state.views.report.shortlists import build_shortlists
-from protoblend.node.state.views.report.tallies import build_period
+from protoblend.node.state.views.report.tallies import build_period, group_sites
 from protoblend.node.state.views.site_table import SiteTable
 from protoblend.node.state.views.table_loader import TableLoader
 from protoblend.protocol.errors import ProblemError
@@ -59,6 +62,8 @@ class OutcomeRecorder:
     ) -> RecordOutcomes | RecordReport:
         state, previous = self._follower.state, self._previous_table
         stored = state.outcomes.get_shortlists()
+        period = state.outcomes.rounds[-1] if state.outcomes.rounds else None
+        revision = state.change_revisions.current
         if previous is None or previous.round != state.outcomes.newest_round:
             previous = None
             # That round may have expired or be lost.
@@ -67,7 +72,14 @@ class OutcomeRecorder:
                     previous = await self._tables.load_table(state.outcomes.newest_round)
         self._previous_table = table = await self._tables.load_table(round_number)
         return await asyncio.to_thread(
-            summarize_round, table, closed_at, state.feature_level, previous or table, stored
+            summarize_round,
+            table,
+            closed_at,
+            state.feature_level,
+            previous or table,
+            stored,
+            period,
+            revision,
         )
 
 
@@ -77,11 +89,15 @@ def summarize_round(
     feature_level: int,
     previous: SiteTable | None = None,
     stored: Shortlists | None = None,
+    stored_period: Period | None = None,
+    revision: int = 0,
 ) -> RecordOutcomes | RecordReport:
-    """`previous` and `stored` are the table and the lists of the last summarized round."""
-    is_paired = feature_level >= FEATURE_LEVEL_0_3_1
-    period = build_period(table, closed_at, previous if is_paired else None)
+    """`previous`, `stored` and `stored_period` are those of the last summarized round."""
+    period = build_period(table, closed_at, feature_level, previous, stored_period)
     shortlists = build_shortlists(table, previous or table, stored or Shortlists())
+    if feature_level >= FEATURE_LEVEL_0_4_0:
+        groups = GainEstimator(table, group_sites(table)[1]).list_label_groups()
+        shortlists = msgspec.structs.replace(shortlists, label_groups=groups, revision=revision)
     if feature_level < RecordReport.feature_level:
         return RecordOutcomes(period=period.drop_accuracy(), visits=shortlists.visits)
     return RecordReport(period=period, shortlists=shortlists)

@@ -4,9 +4,14 @@ A node cannot summarize an upload that expired before it started. Such a site ke
 the stored lists until it returns, or has been absent for a day.
 """
 
+import asyncio
+import contextlib
+
+import msgspec
 import numpy as np
 
 from protoblend.commit_log.outcomes import Shortlists
+from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.views.reliability import (
     describe_unreliable_site,
     rank_unreliable_sites,
@@ -14,6 +19,8 @@ from protoblend.node.state.views.reliability import (
 )
 from protoblend.node.state.views.report.visits import VISIT_COUNT, plan_visits
 from protoblend.node.state.views.site_table import Mask, SiteTable, match_rows
+from protoblend.node.state.views.table_loader import TableLoader
+from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.reports import UnreliableSite
 
 _MAX_UNRELIABLE_SITE_COUNT = 20
@@ -41,6 +48,36 @@ def build_shortlists(table: SiteTable, previous: SiteTable, stored: Shortlists) 
     visits = [visit for visit, row in zip(stored.visits, visit_rows, strict=True) if is_kept[row]]
     visits = sorted(visits + plan_visits(table), key=lambda visit: -visit.score)[:VISIT_COUNT]
     return Shortlists(visits, unreliable_sites, len(rows) + int(unlisted_count))
+
+
+def select_shortlists(state: ClusterState) -> Shortlists:
+    """Remove the listed sites that were excluded or revoked after their round was summarized."""
+    stored = state.outcomes.get_shortlists()
+    sites = [site for site in stored.unreliable_sites if state.has_token(site.site_id)]
+    removed_count = len(stored.unreliable_sites) - len(sites)
+    return msgspec.structs.replace(
+        stored,
+        visits=[visit for visit in stored.visits if state.is_shared(visit.site_id)],
+        unreliable_sites=sites,
+        unreliable_site_count=stored.unreliable_site_count - removed_count,
+    )
+
+
+async def load_shortlists(state: ClusterState, tables: TableLoader) -> Shortlists:
+    """Like `select_shortlists`, but also count the revocations of sites that are not listed."""
+    selected = select_shortlists(state)
+    is_complete = selected.unreliable_site_count == len(selected.unreliable_sites)
+    if not is_complete and selected.revision != state.change_revisions.current:
+        # The dashboard's list has the same table. Its round may be lost.
+        with contextlib.suppress(ProblemError):
+            table = await tables.load_table(state.newest_closed_round or 0)
+            lists = await asyncio.to_thread(build_shortlists, table, table, selected)
+            return msgspec.structs.replace(
+                selected,
+                unreliable_sites=lists.unreliable_sites,
+                unreliable_site_count=lists.unreliable_site_count,
+            )
+    return selected
 
 
 def _select_unrated_sites(table: SiteTable) -> Mask:

@@ -10,6 +10,7 @@ from protoblend.protocol.reports import MAX_RELIABLE_ERROR, GroupOutcome, format
 MIN_GAIN = 0.005
 _MAX_NAMED_COHORT_COUNT = 3
 _MIN_NAMED_SHARE = 0.01
+_FALLING = "The gain is falling for"
 
 
 def build_summary(
@@ -26,7 +27,7 @@ def build_summary(
 def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list[str]:
     if not fleet.history:
         return ["No round of this period has been summarized."]
-    if not fleet.participating_site_count:
+    if fleet.unmeasured_share is None:
         return ["No site took part in this period."]
     context = [f"On average, {fleet.participation:.0%} of the enrolled sites took part."]
     for share, clause in [
@@ -38,39 +39,66 @@ def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list
     ]:
         if (share or 0) >= _MIN_NAMED_SHARE:
             context.insert(0, f"{share:.0%} of the sites {clause}.")
-    if fleet.gain is None:
+    if fleet.gain is None and fleet.estimated_gain is None:
         return [
             "Whether sharing helps is unknown: no site reports a gain.",
             "A site measures its gain on held-out labels, once it has a blend.",
             *context,
         ]
-    opening = {"helping": "Sharing helps", "hurting": "Sharing hurts"}.get(
-        fleet.verdict, "Sharing has no clear effect"
-    )
-    margin = f" ± {fleet.gain_margin:.2f}" if (fleet.gain_margin or 0) >= MIN_GAIN else ""
     sentences = [
-        f"{opening} at the sites that measure it: blends {'lower' if fleet.gain >= 0 else 'raise'}"
-        f" the counting error by {abs(fleet.gain):.2f}{margin} people.",
-        f"{fleet.helped_share:.0%} of the participating sites are helped, {fleet.hurt_share:.0%} "
-        f"are hurt and {fleet.unmeasured_share:.0%} are unmeasured.",
+        *_describe_verdict(fleet),
+        f"{fleet.helped_share:.0%} of the participating sites are helped, "
+        f"{fleet.hurt_share:.0%} are hurt and {fleet.unmeasured_share:.0%} are unmeasured.",
         *context,
     ]
     if fleet.trend == "steady":
         sentences.append("The gain is steady.")
+    elif fleet.estimated_gain_change is not None and fleet.trend != "unknown":
+        sentences.append(
+            f"The gain is {fleet.trend}: {fleet.estimated_gain_change:+.2f} over this period."
+        )
     elif fleet.trend != "unknown":
         sentences.append(
             f"The gain is {fleet.trend}: {fleet.gain_change:+.2f} from the earlier half of the "
             "rounds to the later half."
         )
-    ranked = sorted(cohorts, key=lambda c: c.gain or 0)
-    for opening, selected in [
-        ("It helps", [cohort for cohort in reversed(ranked) if cohort.verdict == "helping"]),
-        ("It hurts", [cohort for cohort in ranked if cohort.verdict == "hurting"]),
-        ("The gain is falling for", [cohort for cohort in ranked if cohort.trend == "worsening"]),
-    ]:
-        if selected and len(cohorts) > 1:
-            sentences.append(f"{opening} {_join_cohorts(selected)}.")
+    helped, hurt, falling = (list[tuple[float, str]]() for _ in range(3))
+    for cohort in cohorts if len(cohorts) > 1 else ():
+        (gain, _, change), name = cohort.get_judged_gain(), _format_group(cohort)
+        if gain and cohort.verdict != "unclear":
+            (helped if gain > 0 else hurt).append((-abs(gain), f"{name} ({gain:+.2f})"))
+        if change and cohort.trend == "worsening":
+            falling.append((change, f"{name} (by {-change:.2f})"))
+    for opening, items in ("It helps", helped), ("It hurts", hurt), (_FALLING, falling):
+        if items:
+            sentences.append(f"{opening} {_join_names([name for _, name in sorted(items)])}.")
     return sentences
+
+
+def _describe_verdict(fleet: GroupOutcome) -> list[str]:
+    opening = {"helping": "Sharing helps", "hurting": "Sharing hurts"}.get(
+        fleet.verdict, "Sharing has no clear effect"
+    )
+    measured = None if fleet.gain is None else _describe_gain(fleet.gain, fleet.gain_margin)
+    if fleet.estimated_gain is not None:
+        estimated = _describe_gain(fleet.estimated_gain, fleet.estimated_gain_margin)
+        return [
+            f"{opening}: {estimated}, as an estimate for {fleet.estimated_site_count:,} sites "
+            "with any number of labels.",
+            *([f"At the sites with enough labels to measure it, {measured}."] if measured else []),
+        ]
+    if not fleet.unmeasured_share:
+        return [f"{opening} at the sites that measure it: {measured}."]
+    return [
+        f"{opening} at the sites that measure it: {measured}.",
+        "The other sites may gain far more or less. An estimate for them needs 3 well-labelled "
+        "sites of version 0.4.0 or later.",
+    ]
+
+
+def _describe_gain(gain: float, margin: float | None) -> str:
+    amount = f"{abs(gain):.2f}" + (f" ± {margin:.2f}" if (margin or 0) >= MIN_GAIN else "")
+    return f"blends {'lower' if gain >= 0 else 'raise'} the counting error by {amount} people"
 
 
 def _describe_accuracy(
@@ -89,7 +117,7 @@ def _describe_accuracy(
     if unreliable_count:
         sentences.append(
             f"Counts are unreliable at {unreliable_count:,} of the last day's sites: uncalibrated, "
-            f"moved, stuck, or with an error above {MAX_RELIABLE_ERROR:g} people."
+            f"moved, stuck, silent, or with an error above {MAX_RELIABLE_ERROR:g} people."
         )
     return sentences
 
@@ -99,7 +127,7 @@ def _describe_device_faults(periods: Sequence[Period]) -> list[str]:
         return []
     return [
         f"In round {periods[-1].last_round}, {count:,} of the sites reported a duplicate site ID, "
-        "a moved device or a stuck sensor. The dashboard lists them under Device fault."
+        "a moved device, or a stuck or silent sensor. The dashboard lists them under Device fault."
     ]
 
 
@@ -109,10 +137,6 @@ def _format_group(cohort: GroupOutcome) -> str:
     return format_cohort(cohort.room_type, cohort.hardware)
 
 
-def _join_cohorts(cohorts: list[GroupOutcome]) -> str:
-    names = [
-        f"{_format_group(cohort)} ({cohort.gain:+.2f})"
-        for cohort in cohorts[:_MAX_NAMED_COHORT_COUNT]
-    ]
-    other_count = len(cohorts) - len(names)
-    return join_words([*names, f"{other_count} more"] if other_count else names)
+def _join_names(names: list[str]) -> str:
+    other_count = len(names) - _MAX_NAMED_COHORT_COUNT
+    return join_words(names[:_MAX_NAMED_COHORT_COUNT] + [f"{other_count} more"] * (other_count > 0))

@@ -18,7 +18,7 @@ _MIN_HOLDER_SHARE = 0.25
 # A room type without labels is assumed to hold up to this count.
 _DEFAULT_MAX_COUNT = 4
 # Labels from these devices would be wrong.
-_UNUSABLE_MODES = ("duplicate", "stuck")
+_UNUSABLE_MODES = ("duplicate", "stuck", "no_data")
 
 _ClassMasks = NDArray[np.uint32]
 

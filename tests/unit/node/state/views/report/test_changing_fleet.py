@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from protoblend.commit_log.outcomes import MAX_COHORT_COUNT
-from protoblend.node.state.views.report.builder import build_report, select_shortlists
+from protoblend.node.state.views.report.builder import build_report
+from protoblend.node.state.views.report.shortlists import select_shortlists
 from protoblend.protocol.sketches import STRATUM, compute_sketch
 from tests.support.site_tables import MemoryCluster, create_site_upload
 
@@ -208,7 +209,8 @@ async def test_trend_over_several_days_of_buses_that_stop_at_night(later_gain, t
         cluster.state.outcomes.list_periods(), select_shortlists(cluster.state), 0
     )
     assert report.fleet.trend == trend
-    assert report.fleet.gain_change == pytest.approx((later_gain - 0.5) / 2)
+    # The buses show their new gain only from the fourth of the later half's 48 rounds on.
+    assert report.fleet.gain_change == pytest.approx((later_gain - 0.5) / 2 * 45 / 48)
 
 
 @pytest.mark.parametrize("round_count", [12, 60])

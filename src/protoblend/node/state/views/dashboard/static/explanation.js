@@ -90,7 +90,8 @@ async function updateExplanation(query, merge) {
   }
 }
 
-function renderExplanation({ site, receipts, strategy, space, tags, sample_counts, classes }) {
+function renderExplanation(explanation) {
+  const { site, receipts, strategy, space, tags, sample_counts, classes } = explanation;
   const chips = [
     ...["revoked", "excluded"].filter((flag) => site[flag]),
     ...(space ? [`strategy: ${strategy}`, `space: ${space}`] : []),
@@ -99,20 +100,24 @@ function renderExplanation({ site, receipts, strategy, space, tags, sample_count
   // Receipts are ascending, so each round keeps its highest sequence.
   const effective = new Map(receipts.map((receipt) => [receipt.round, receipt]));
   const uploads = [...effective.values()].map(
-    ({ round, sequence, digest }) => `round ${round}, sequence ${sequence} (${digest.slice(0, 8)})`,
+    ({ round, sequence, digest }) =>
+      `round ${round}, sequence ${sequence}${digest && ` (${digest.slice(0, 8)})`}`,
   );
   const rows = classes.flatMap((entry) => createClassRows(entry, sample_counts[entry.label]));
   const table = createTable(["Class", "Samples", "Support", "Peers", "Heaviest peers"], rows);
-  const absence = site.latest_round
+  let absence = site.latest_round
     ? `Its blend of round ${site.latest_round} has expired.`
     : "The site has not been in a closed round.";
+  if (space && explanation.is_redacted) {
+    absence = "Only an admin sees its samples and peers, because they show its labels.";
+  }
   setContent(
     "explanation",
     createElement(
       "h3",
       {},
       site.site_id,
-      rows.length ? `: blend of round ${site.latest_round}` : "",
+      space ? `: blend of round ${site.latest_round}` : "",
     ),
     createElement("p", { class: "chips" }, ...chips.map((chip) => createElement("bdi", {}, chip))),
     createElement("p", { class: "note" }, `Receipts: ${uploads.join("; ") || "none"}`),

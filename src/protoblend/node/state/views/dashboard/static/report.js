@@ -26,6 +26,19 @@ const VERDICTS = {
   unmeasured: "not measured",
 };
 const SHARE_LEVELS = { helped: "good", hurt: "bad", unchanged: "muted", unmeasured: "faint" };
+// The cohort table's headings, and the value by which each sorts. Cohorts with null come last.
+const COHORT_COLUMNS = {
+  Cohort: ({ scope, room_type, hardware }) =>
+    scope === "other" ? null : `${room_type} ${hardware}`,
+  Sharing: (cohort) => getJudgedGain(cohort).gain,
+  Error: ({ error }) => error,
+  Unreliable: ({ unreliable_share }) => unreliable_share,
+  Trend: (cohort) => getJudgedGain(cohort).change,
+  Helped: ({ helped_share }) => helped_share,
+  Hurt: ({ hurt_share }) => hurt_share,
+  Sites: ({ site_count }) => site_count,
+  "Took part": ({ participation }) => participation,
+};
 
 // The report changes only with the period, the newest summarized round and an operator's changes.
 let shown = null;
@@ -37,6 +50,7 @@ export async function refreshReport(overview) {
   );
   setContent("periods", ...tabs);
   const { summarized_round: round, registry_revision: revision = 0 } = overview;
+  if (shown) renderCohorts(shown.report);
   if (shown?.since === since && shown.round >= round && shown.revision >= revision) return;
   if (!overview.status.has_commit_log) {
     shown = null;
@@ -46,7 +60,7 @@ export async function refreshReport(overview) {
   }
   const report = await fetchJson(`report?since=${86400 * PERIOD_DAYS[since]}`);
   if (since !== getView().since) return;
-  shown = { since, revision, round: report.newest_round ?? 0 };
+  shown = { since, revision, round: report.newest_round ?? 0, report };
   renderSummary(report);
   renderCohorts(report);
   renderVisits(report);
@@ -54,6 +68,22 @@ export async function refreshReport(overview) {
 
 const formatGain = (gain) =>
   gain === null ? "–" : `${gain <= -0.005 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`;
+
+const isEstimated = ({ estimated_gain }) => (estimated_gain ?? null) !== null;
+
+/** The figures behind a group's verdict and trend. */
+const getJudgedGain = (group) =>
+  isEstimated(group)
+    ? {
+        gain: group.estimated_gain,
+        margin: group.estimated_gain_margin,
+        change: group.estimated_gain_change,
+      }
+    : { gain: group.gain, margin: group.gain_margin, change: group.gain_change };
+
+/** One line never mixes estimated and measured gains. */
+const listGains = (group) =>
+  group.history.map((period) => (isEstimated(group) ? period.estimated_gain : period.gain));
 
 const formatError = (error) => error?.toFixed(2) ?? "–";
 
@@ -74,7 +104,7 @@ function renderSummary({ summary, fleet, round_count }) {
     createElement("p", { class: `answer ${LEVELS[fleet.verdict] ?? ""}` }, answer),
     createElement("ul", {}, ...details.map((sentence) => createElement("li", {}, sentence))),
   ];
-  if (fleet.participating_site_count) {
+  if (fleet.unmeasured_share !== null) {
     const legend = Object.entries(SHARE_LEVELS).map(([name, level]) =>
       createElement(
         "span",
@@ -84,7 +114,7 @@ function renderSummary({ summary, fleet, round_count }) {
     );
     content.push(createShareBar(fleet), createElement("p", { class: "keys" }, ...legend));
   }
-  if (fleet.gain !== null && round_count > 1) {
+  if (getJudgedGain(fleet).gain !== null && round_count > 1) {
     const range = getGainRange([fleet]);
     const times = [fleet.history[0].first_closed_at, fleet.history.at(-1).last_closed_at];
     content.push(
@@ -103,8 +133,9 @@ function renderSummary({ summary, fleet, round_count }) {
 
 function renderCohorts({ fleet, cohorts }) {
   const range = getGainRange(cohorts);
-  const ranked = cohorts.toSorted((a, b) => (a.gain ?? 99) - (b.gain ?? 99));
-  const rows = ranked.map((cohort) =>
+  const { sort } = getView();
+  const [column, sign] = sort.startsWith("-") ? [sort.slice(1), -1] : [sort, 1];
+  const rows = sortCohorts(cohorts, column, sign).map((cohort) =>
     createRow(JSON.stringify([cohort.scope, cohort.room_type, cohort.hardware]), [
       cohort.scope === "other" ? "Smaller cohorts" : createCohortLabel(cohort),
       createVerdict(cohort),
@@ -121,45 +152,54 @@ function renderCohorts({ fleet, cohorts }) {
       formatPercent(cohort.participation),
     ]),
   );
-  const headings = [
-    "Cohort",
-    "Sharing",
-    "Error",
-    "Unreliable",
-    "Trend",
-    "Helped",
-    "Hurt",
-    "Sites",
-    "Took part",
-  ];
-  setContent(
-    "cohorts",
-    rows.length ? createTable(headings, rows) : createPlaceholder("No cohort yet."),
+  const headings = Object.keys(COHORT_COLUMNS).map((name) =>
+    createViewButton({ sort: name === sort ? `-${name}` : name }, { class: "sort" }, name),
   );
+  const table = createTable(headings, rows);
+  const heading = headings.find((button) => button.textContent === column);
+  heading?.parentElement.setAttribute("aria-sort", sign > 0 ? "ascending" : "descending");
+  setContent("cohorts", rows.length ? table : createPlaceholder("No cohort yet."));
 }
 
-function createVerdict({ verdict, gain, gain_margin }) {
-  const margin = gain_margin === null ? "" : ` ± ${gain_margin.toFixed(2)}`;
+function sortCohorts(cohorts, column, sign) {
+  if (!Object.hasOwn(COHORT_COLUMNS, column)) return cohorts;
+  return cohorts.toSorted((first, second) => {
+    const [a, b] = [first, second].map((cohort) => COHORT_COLUMNS[column](cohort) ?? null);
+    if (a === null || b === null) return (a === null) - (b === null);
+    return sign * (typeof a === "string" ? a.localeCompare(b, "en", { numeric: true }) : a - b);
+  });
+}
+
+function createVerdict(cohort) {
+  const { gain, margin } = getJudgedGain(cohort);
+  const suffix = margin === null ? "" : ` ± ${margin.toFixed(2)}`;
   return createElement(
     "span",
     { class: "verdict" },
-    createElement("b", { class: LEVELS[verdict] ?? "muted" }, VERDICTS[verdict]),
+    createElement("b", { class: LEVELS[cohort.verdict] ?? "muted" }, VERDICTS[cohort.verdict]),
     " ",
-    createElement("span", { class: "muted" }, gain === null ? "" : formatGain(gain) + margin),
+    createElement("span", { class: "muted" }, gain === null ? "" : formatGain(gain) + suffix),
   );
 }
 
 function renderVisits({ labelling_visits }) {
+  // A viewer gets neither the counts nor the order.
+  const isRanked = labelling_visits.some(({ counts }) => counts.length);
+  const selectColumns = (cells) => (isRanked ? cells : [cells[1], ...cells.slice(3)]);
   const rows = labelling_visits.map((visit, index) =>
-    createRow(visit.site_id, [
-      index + 1,
-      createSiteLink(visit.site_id),
-      createElement("b", { class: "counts" }, formatRanges(visit.counts)),
-      createCohortLabel(visit),
-      createElement("span", { class: "reason" }, visit.reason),
-    ]),
+    createRow(
+      visit.site_id,
+      selectColumns([
+        index + 1,
+        createSiteLink(visit.site_id),
+        createElement("b", { class: "counts" }, formatRanges(visit.counts)),
+        createCohortLabel(visit),
+        createElement("span", { class: "reason" }, visit.reason),
+      ]),
+    ),
   );
-  const table = createTable(["Rank", "Site", "Counts to label", "Cohort", "Why"], rows);
+  const headings = selectColumns(["Rank", "Site", "Counts to label", "Cohort", "Why"]);
+  const table = createTable(headings, rows);
   setContent("visits", rows.length ? table : createPlaceholder("No labelling visit is suggested."));
 }
 
@@ -172,24 +212,26 @@ function createShareBar(outcome) {
 
 /** The range always includes 0. */
 function getGainRange(groups) {
-  const gains = groups.flatMap(({ history }) => history.map(({ gain }) => gain ?? 0));
+  const gains = groups.flatMap(listGains).map((gain) => gain ?? 0);
   return { low: Math.min(0, ...gains), high: Math.max(0.01, ...gains) };
 }
 
 /** Every line spans the times of `fleet`, and has a gap where no gain was measured. */
-function createGainLine({ history }, fleet, { low, high }) {
+function createGainLine(group, fleet, { low, high }) {
+  const [{ history }, gains] = [group, listGains(group)];
   const [start, end] = [fleet.history[0].first_closed_at, fleet.history.at(-1).last_closed_at];
   const getX = (time) => (end > start ? (100 * (time - start)) / (end - start) : 50).toFixed(1);
   const getY = (gain) => ((100 * (high - gain)) / (high - low)).toFixed(1);
-  const hasGain = (index) => (history[index]?.gain ?? null) !== null;
+  const hasGain = (index) => (gains[index] ?? null) !== null;
   // A period's point is at its middle. The line extends to the outer periods' ends.
-  const steps = history.map(({ gain, first_closed_at: first, last_closed_at: last }, index) => {
+  const steps = history.map(({ first_closed_at: first, last_closed_at: last }, index) => {
+    const gain = gains[index];
     if (gain === null) return "";
     const head = hasGain(index - 1) ? "" : `M${getX(first)},${getY(gain)}`;
     const tail = hasGain(index + 1) ? "" : `H${getX(last)}`;
     return `${head}L${getX((first + last) / 2)},${getY(gain)}${tail}`;
   });
-  const label = `Gain from ${formatGain(history[0].gain)} to ${formatGain(history.at(-1).gain)}`;
+  const label = `Gain from ${formatGain(gains[0])} to ${formatGain(gains.at(-1))}`;
   return createElement(
     "svg",
     { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": label },

@@ -12,9 +12,11 @@ export const CATEGORY_LABELS = {
   excluded: "Excluded",
 };
 
-const DEFAULTS = { since: "7d", list: "suspect", page: "1", site: "", class: "" };
+// `sort` names a column of the cohort table, with "-" before it for a descending order.
+const DEFAULTS = { since: "7d", sort: "Sharing", list: "suspect", page: "1", site: "", class: "" };
 const VALIDATORS = {
   since: (value) => Object.hasOwn(PERIOD_DAYS, value),
+  sort: (value) => /^-?[A-Za-z ]{1,20}$/.test(value),
   list: (value) => Object.hasOwn(CATEGORY_LABELS, value),
   page: (value) => /^[1-9][0-9]{0,8}$/.test(value),
   site: (value) => value !== "",

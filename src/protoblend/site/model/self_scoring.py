@@ -1,0 +1,178 @@
+"""Measures a site's error with and without its blend, on labelled periods that a fit has not seen.
+
+A period is a run of samples with one label. Each trial is a whole fit, which adapts to the site's
+samples as if they were its stream. Scores therefore depend on the samples and the blends alone.
+See journal/self-scoring.md.
+"""
+
+import zlib
+from typing import NamedTuple
+
+import numpy as np
+
+from protoblend.protocol.scores import NO_BLEND, PENDING, SCORED_LEVELS, LabelScores, format_scores
+from protoblend.protocol.uploads import ERROR_TAG, GAIN_TAG, SCORES_TAG
+from protoblend.site.model.arrays import Booleans, Floats, Integers
+from protoblend.site.model.fitting import fit_classifier
+from protoblend.site.model.labelled import SiteData
+from protoblend.site.model.state import ModelState
+from protoblend.site.model.state_fit import FitKey, collect_data
+from protoblend.site.model.unlabelled import MAX_ROW_COUNT, RUN_LENGTH
+
+_MIN_SAMPLE_COUNT = 27
+_MIN_PERIOD_COUNT = 16
+# Labels of few counts within a shorter time show only a part of the room's occupancy.
+_MIN_SPAN_SECONDS = 3600
+_MIN_CLASS_COUNT = 6
+# A staged visit labels at least this share of the counts from 0 to its highest.
+_MIN_STAGED_SHARE = 2 / 3
+_MAX_TEST_SAMPLE_COUNT = 512
+# The filter needs consecutive rows.
+_TEST_RUN_LENGTH = 64
+# An upload runs this many trials divided by the dimension, which takes about 0.3 s of CPU time.
+_TRIAL_BUDGET = 1408
+
+
+class _Split(NamedTuple):
+    """Indices of samples."""
+
+    training: Integers
+    test: Integers
+
+
+class _Trial(NamedTuple):
+    split: _Split
+    uses_blend: bool
+
+
+class Scoring(NamedTuple):
+    """Trials of the state `key`, of which the first `len(errors)` have run."""
+
+    key: FitKey
+    # None once all trials have run.
+    data: SiteData | None
+    trials: tuple[_Trial, ...]
+    errors: tuple[float, ...]
+    # Of the last scoring that finished: `[split, (alone, with the blend)]` MAEs. The last splits
+    # are for `SCORED_LEVELS`, and the others have the site's own labels. Without a blend, there are
+    # only the latter, and one column. None until a scoring has finished.
+    results: Floats | None
+
+
+def advance_scoring(state: ModelState, scoring: Scoring | None) -> Scoring:
+    """Run the next trials. A finished `scoring` starts again if `state` has changed."""
+    key = FitKey.from_state(state)._replace(refresh_index=0)
+    if scoring is None or (scoring.data is None and not scoring.key.is_near(key)):
+        data = collect_data(state).select_last_runs(0)
+        samples = state.window.samples
+        trials = _plan_trials(data, samples["time"][samples["label"] >= 0])
+        scoring = Scoring(key, data, trials, (), scoring.results if scoring else None)
+    if scoring.data is None:
+        return scoring
+    data, trial_count = scoring.data, max(_TRIAL_BUDGET // state.encoder.dimension, 1)
+    next_trials = scoring.trials[len(scoring.errors) :][:trial_count]
+    errors = scoring.errors + tuple(_run_trial(data, trial) for trial in next_trials)
+    if len(errors) < len(scoring.trials):
+        return scoring._replace(errors=errors)
+    return Scoring(scoring.key, None, (), (), np.reshape(errors, (-1, 2 if data.history else 1)))
+
+
+def build_score_tags(state: ModelState, scoring: Scoring, uses_blend: bool) -> dict[str, str]:
+    """`uses_blend` says whether the site counts with its blend."""
+    labels, results = state.window.samples["label"], scoring.results
+    scores, tags = LabelScores(len(np.unique(labels[labels > 0]))), {}
+    if results is not None and len(results):
+        own_count = len(results) - len(SCORED_LEVELS) * (results.shape[1] - 1)
+        own_errors = results[:own_count].mean(axis=0)
+        tags[ERROR_TAG] = f"{own_errors[-1 if uses_blend else 0]:.1f}"
+        if len(own_errors) > 1 and state.history:
+            tags[GAIN_TAG] = f"{own_errors[0] - own_errors[1]:z.2f}"
+            alone, shared = results[own_count:].T
+            scores = scores._replace(errors=tuple(shared), gains=tuple(alone - shared))
+    suffix = f" {PENDING}" if scoring.data is not None and not scores.gains else ""
+    return tags | {SCORES_TAG: format_scores(scores) + suffix if state.history else NO_BLEND}
+
+
+def _plan_trials(data: SiteData, times: Floats) -> tuple[_Trial, ...]:
+    periods = np.cumsum(np.diff(data.labels, prepend=data.labels[:1]) != 0)
+    splits = _split_own_labels(data.labels, periods, times)
+    if not splits or data.history is None:
+        return tuple(_Trial(split, False) for split in splits)
+    # The first samples seed the choice, so that new samples rarely change it.
+    rng = np.random.default_rng(zlib.crc32(data.samples.get_rows(slice(1)).tobytes()))
+    splits += [_split_few_labels(data.labels, periods, level, rng) for level in SCORED_LEVELS]
+    return tuple(_Trial(split, uses_blend) for split in splits for uses_blend in (False, True))
+
+
+def _split_own_labels(labels: Integers, periods: Integers, times: Floats) -> list[_Split]:
+    """Hold out thirds of the periods. Return no split if the labels cannot show an error."""
+    classes = np.unique(labels)
+    if len(labels) < _MIN_SAMPLE_COUNT:
+        return []
+    is_short = np.ptp(times) < _MIN_SPAN_SECONDS and len(classes) < _MIN_CLASS_COUNT
+    if periods[-1] + 1 >= _MIN_PERIOD_COUNT and not is_short:
+        third = (periods[-1] + 1) // 3
+        parts = [x for x in (periods < third, periods > periods[-1] - third) if x.mean() <= 0.5]
+        if np.mean([np.isin(labels[part], labels[~part]).mean() for part in parts]) >= 0.5:
+            return [_Split(_select_distant(part, periods), np.flatnonzero(part)) for part in parts]
+    if len(classes) < max(_MIN_CLASS_COUNT, _MIN_STAGED_SHARE * (classes[-1] + 1)):
+        return []
+    # A visit has staged each count once, so its first and last third would test only extrapolation.
+    masks = (np.isin(labels, classes[start:-1:3]) for start in (1, 2))
+    return [_Split(np.flatnonzero(~mask), np.flatnonzero(mask)) for mask in masks]
+
+
+def _split_few_labels(
+    labels: Integers, periods: Integers, level: int, rng: np.random.Generator
+) -> _Split:
+    """Train on consecutive periods with `level` counts above 0, or else on half of the periods."""
+    is_visited = np.zeros(len(labels), bool)
+    if level:
+        period_labels = labels[np.diff(periods, prepend=-1) > 0]
+        occupied = np.flatnonzero(period_labels)
+        start = occupied[int(rng.random() * len(occupied))]
+        visit = np.roll(np.arange(len(period_labels)), -start)[: len(period_labels) // 2]
+        classes, first_indices = np.unique(period_labels[visit], return_index=True)
+        stops = np.append(np.sort(first_indices[classes > 0]) + 1, [len(visit)] * level)
+        is_visited = np.isin(periods, visit[: stops[level - 1]])
+    # A site with more samples of several counts scores itself.
+    training = _select_runs(np.flatnonzero(is_visited), 1, _MIN_SAMPLE_COUNT - 1)
+    return _Split(training, _select_distant(is_visited, periods))
+
+
+def _select_distant(is_selected: Booleans, periods: Integers) -> Integers:
+    """Return the samples that are neither in a selected period nor in one next to it."""
+    near_periods = np.unique(periods[is_selected])[:, None] + np.arange(-1, 2)
+    return np.flatnonzero(~np.isin(periods, near_periods))
+
+
+def _select_runs(indices: Integers, run_length: int, max_count: int) -> Integers:
+    """Return up to `max_count` of `indices`, in evenly spaced runs."""
+    if len(indices) <= max_count:
+        return indices
+    starts = np.linspace(0, len(indices) - run_length, max_count // run_length).astype(np.int64)
+    return indices.take((starts[:, None] + np.arange(run_length)).ravel())
+
+
+def _run_trial(data: SiteData, trial: _Trial) -> float:
+    """Return the MAE of the test samples."""
+    test = data.samples.select(
+        _select_runs(trial.split.test, _TEST_RUN_LENGTH, _MAX_TEST_SAMPLE_COUNT)
+    )
+    if not len(trial.split.training) and not trial.uses_blend:
+        # Such a site has no count. It gets the best constant, because 0 would overstate the gain.
+        return float(np.abs(test.labels - np.median(test.labels)).mean())
+    row_count = min(len(data.labels) // RUN_LENGTH * RUN_LENGTH, MAX_ROW_COUNT)
+    stream = data.samples.select(_select_runs(np.arange(len(data.labels)), RUN_LENGTH, row_count))
+    classifier = fit_classifier(
+        data._replace(
+            samples=data.samples.select(trial.split.training).subsample(),
+            unlabelled=stream.get_rows(),
+            block_means=data.block_means[:0],
+            history=data.history if trial.uses_blend else None,
+        )
+    )
+    # The filter takes the row before the first one too.
+    rows = test.select(np.arange(-1, len(test.labels)).clip(0)).get_rows()
+    estimates, _ = classifier.filter_counts(rows, np.empty(0))
+    return float(np.abs(estimates.counts - test.labels).mean())
