@@ -14,6 +14,7 @@ from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.room_types import ALL_ROOM_TYPES
 from protoblend.protocol.uploads import Upload
 
 TILE_SIZE = 192
@@ -82,6 +83,8 @@ class TileBlends(NamedTuple):
     rows: NDArray[np.float32]
     # `[site, class]`: 0 for a class that is left out.
     support: Floats
+    # `[site]`: the room type bucket that all of the blend's holders have, or `ALL_ROOM_TYPES`.
+    holder_buckets: Integers
 
 
 class ClassPeers(NamedTuple):
@@ -267,4 +270,6 @@ def invert_shared_counts(table: SiteTable) -> Floats:
 def allocate_tile(site_count: int, dimension: int) -> TileBlends:
     """Return uninitialized blends."""
     rows = np.empty((site_count, CLASS_COUNT, dimension), np.float32)
-    return TileBlends(rows, np.empty((site_count, CLASS_COUNT)))
+    return TileBlends(
+        rows, np.empty((site_count, CLASS_COUNT)), np.full(site_count, ALL_ROOM_TYPES)
+    )

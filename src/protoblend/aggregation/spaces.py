@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.compaction import compact_blends
@@ -25,13 +26,15 @@ from protoblend.aggregation.sites import (
 from protoblend.aggregation.strategies import prepare_space
 from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, Blend
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.room_types import NO_ROOM_TYPE, compute_room_type_bucket
 from protoblend.protocol.rounds import WITHDRAWAL_MARKER_PREFIX, RoundRecord
-from protoblend.protocol.uploads import Upload
+from protoblend.protocol.uploads import ROOM_TYPE_TAG, Upload
 
 # A space's name and dimension.
 SpaceKey = tuple[str, int]
 
 _FIRST_COMPACT_VERSION = 3
+_FIRST_ROOM_TYPE_DIGEST_VERSION = 5
 # A site that holds fleet deviations gets new ones once in this many rounds.
 _DEVIATIONS_INTERVAL_ROUNDS = 6
 # Every positive float with 3 significant bits, by its bit pattern after this shift.
@@ -57,6 +60,9 @@ class PreparedSpace:
         self._name, dimension = key
         self._input_digest = input_digest
         self._settings_digest = _compute_settings_digest(record)
+        self._get_room_type_digest = functools.cache(
+            functools.partial(_compute_room_type_digest, record)
+        )
         ordered = list(uploads.values())
         if site_ids != list(uploads):
             ordered = [uploads[site_id] for site_id in site_ids]
@@ -104,6 +110,7 @@ class PreparedSpace:
         is_filled = tile.support > 0
         blends, class_masks = [], (is_filled @ CLASS_BITS).tolist()
         support, support_stop = _convert_support(tile.support[is_filled]), 0
+        holder_buckets = tile.holder_buckets.tolist()
         for query, (site_id, tags) in enumerate(zip(site_ids, site_tags, strict=True)):
             classes = _list_classes(class_masks[query])
             support_start, support_stop = support_stop, support_stop + len(classes)
@@ -114,6 +121,9 @@ class PreparedSpace:
             key = self._deviations_key if deviations and is_compact[query] else ""
             if key and tags[COMPACT_TAG] == key and not self._renews_deviations(site_id):
                 deviations = None
+            bucket = compute_room_type_bucket(tags.get(ROOM_TYPE_TAG) if has_model else None)
+            room_type_digest = self._get_room_type_digest(bucket)
+            has_other_types = bool(room_type_digest and classes) and holder_buckets[query] != bucket
             blend = Blend(
                 site_id=site_id,
                 round=self._record.round,
@@ -126,6 +136,8 @@ class PreparedSpace:
                 fleet_deviations=deviations,
                 compact_prototypes=compact_rows[query],
                 deviations_key=key,
+                room_type_digest=room_type_digest,
+                has_other_room_types=has_other_types,
             )
             blends.append(blend)
         return blends
@@ -192,6 +204,14 @@ def _compute_settings_digest(record: RoundRecord) -> str:
         # An upgrade voids earlier blends too: the former rule may have given a site unlike peers.
         withdrawals = record.algorithm_version, record.first_valid_round or 0
     return _hash_fields((record.strategy, parameters, withdrawals))
+
+
+def _compute_room_type_digest(record: RoundRecord, bucket: int) -> str:
+    """Return the `settings_digest` of a cluster whose only withdrawals were in `bucket`."""
+    if bucket == NO_ROOM_TYPE or record.algorithm_version < _FIRST_ROOM_TYPE_DIGEST_VERSION:
+        return ""
+    first_valid_round = record.get_first_valid_round(bucket)
+    return _compute_settings_digest(replace(record, first_valid_round=first_valid_round))
 
 
 def _hash_fields(fields: tuple[object, ...]) -> str:

@@ -206,12 +206,6 @@ async def test_last_blend_is_no_older_after_a_restart_with_a_full_disk(
     assert restarted_round >= seen_round
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="unrelated_rotation_drops_blend: any site's withdrawal makes every site drop its "
-    "retained blend",
-)
 def test_rotation_of_an_unrelated_token_does_not_stop_a_site_whose_peers_are_offline():
     def can_predict_after(action):
         """The state's sites `s` and `t` are never peers of these buses."""
@@ -231,9 +225,7 @@ def test_rotation_of_an_unrelated_token_does_not_stop_a_site_whose_peers_are_off
         return model.can_predict
 
     assert can_predict_after(None)
-    can_predict = can_predict_after("rotate")
-    with check_promise():
-        assert can_predict
+    assert can_predict_after("rotate")
 
 
 @pytest.mark.usefixtures("labelled_buses")

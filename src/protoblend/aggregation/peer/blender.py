@@ -93,7 +93,7 @@ class PeerBlender:
             panels = self._space.pack_candidates(cell)
             for start in range(0, len(sites), TILE_SIZE):
                 part = slice(start, start + TILE_SIZE)
-                output = TileBlends(blends.rows[part], blends.support[part])
+                output = TileBlends._make(values[part] for values in blends)
                 tile = self._blend_sites(sites[part], cell, panels, output)
                 is_refused[part] = self._find_refused(sites[part], tile)
                 for query, wider_tile, index in self._blend_wider(sites[part], cell, panels, tile):
@@ -378,3 +378,4 @@ def _copy_blend(source: TileBlends, source_index: int, target: TileBlends, index
     # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
     target.rows[index].ravel().data[:] = source.rows[source_index].ravel().data
     target.support[index] = source.support[source_index]
+    target.holder_buckets[index] = source.holder_buckets[source_index]

@@ -30,6 +30,7 @@ from protoblend.aggregation.peer.search.unlike_curves import is_scale_between_ty
 from protoblend.aggregation.quantization import SiteRows
 from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts, invert_shared_counts
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.room_types import compute_room_type_bucket
 from protoblend.protocol.uploads import ROOM_TYPE_TAG
 
 
@@ -170,6 +171,9 @@ def _describe_fleet(
         curves,
         np.zeros(site_count, np.int64),
         np.full(site_count, np.inf),
+        np.array(
+            [compute_room_type_bucket(tags.get(ROOM_TYPE_TAG)) for tags in table.tags], np.int64
+        ),
     )
 
 

@@ -46,7 +46,12 @@ from protoblend.site.model.coordinates import (
     is_invertible,
 )
 from protoblend.site.model.fitting import choose_blend, find_class_mean_rows
-from protoblend.site.model.history import BlendHistory, decay_support
+from protoblend.site.model.history import (
+    BlendHistory,
+    choose_context,
+    decay_support,
+    remove_voided_parts,
+)
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.samples import NO_LABEL, SampleWindow
 from protoblend.site.model.self_scoring import Scoring, advance_scoring, build_score_tags
@@ -319,12 +324,11 @@ class SiteModel:
         state, history = self._state, self._state.history
         if blend.space != state.encoder.space:
             return
-        context = state.tags_digest + blend.settings_digest
         is_new_round = history is None or history.round != blend.round
-        # A correction may have withdrawn the very peers behind the site's earlier blends.
-        valid_contexts = context, blend.settings_digest
-        if history is None or (is_new_round and history.context not in valid_contexts):
-            state = state.drop_blends()
+        if history is not None and is_new_round:
+            valid_history = remove_voided_parts(history, state.tags_digest, blend)
+            if valid_history is not history:
+                state = state._replace(history=valid_history)
         encoder, history = state.encoder, state.history
         latest = None if self.mode == "none" else convert_blend(blend, encoder)
         if latest is None:
@@ -333,9 +337,9 @@ class SiteModel:
                 state = state._replace(history=remaining) if remaining else state.drop_blends()
             self._state = state
             return
-        if history and history.is_minor_update(blend.round, latest):
+        if history and state is self._state and history.is_minor_update(blend.round, latest):
             return
-        retained = None
+        context, retained = choose_context(history, state.tags_digest, blend), None
         if history is not None and not is_new_round:
             context, retained = history.context, history.retained
         elif history is not None:

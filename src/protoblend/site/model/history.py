@@ -19,6 +19,8 @@ _MAX_ROUND_STEP = 20_000
 # between two counts is therefore applied only every few rounds.
 _MINOR_STEP_SHARE = 0.1
 _MAX_DEFERRED_ROUND_COUNT = 6
+# Ends a context if every peer behind its blends has had the site's room type.
+_OWN_TYPE = "own-type"
 
 
 @dataclass(frozen=True, eq=False)
@@ -26,7 +28,8 @@ class BlendHistory:
     """Blends in the classifier's coordinates."""
 
     round: int
-    # Identifies the site's tags and the cluster's settings. Empty if they are unknown.
+    # Identifies the site's tags and the cluster's settings. Empty if they are unknown. See
+    # `choose_context` for its two forms.
     context: str
     latest: ClassMeans
     retained: ClassMeans | None
@@ -64,23 +67,34 @@ class BlendHistory:
         return BlendHistory(self.round, self.context, latest, retained, latest.means[:0])
 
 
-def is_history_valid(history: BlendHistory, tags_digest: str, blend: Blend) -> bool:
-    """Return False if a correction may have withdrawn a peer behind the blends of `history`."""
-    digests = blend.settings_digest, blend.room_type_digest or blend.settings_digest
+def remove_voided_parts(
+    history: BlendHistory, tags_digest: str, blend: Blend
+) -> BlendHistory | None:
+    """Return what remains valid in the round of `blend`. See journal/withdrawals.md."""
     # A blend that came before the first upload has a context without the tags.
-    return history.context in (blend.settings_digest, *(tags_digest + item for item in digests))
+    valid_tags = tags_digest, ""
+    if history.context.count("/") != 3:
+        is_valid = history.context in (tags + blend.settings_digest for tags in valid_tags)
+        return history if is_valid else None
+    tags, settings_digest, room_type_digest, peers = history.context.split("/")
+    if tags not in valid_tags or room_type_digest != blend.room_type_digest:
+        return None
+    if settings_digest == blend.settings_digest:
+        return history
+    if peers != _OWN_TYPE:
+        return None
+    # The withdrawn site was no peer, but the fleet deviations come from every room type.
+    context = "/".join([tags, blend.settings_digest, room_type_digest, peers])
+    return replace(history, context=context, fleet_deviations=history.fleet_deviations[:0])
 
 
 def choose_context(history: BlendHistory | None, tags_digest: str, blend: Blend) -> str:
-    """Return the context of `history` with `blend` added.
-
-    Only while every peer has had the site's room type do other withdrawals leave it valid.
-    """
-    context = tags_digest + blend.room_type_digest
-    has_one_type = blend.room_type_digest and not blend.has_other_room_types
-    if has_one_type and (history is None or history.context == context):
-        return context
-    return tags_digest + blend.settings_digest
+    """Return the context of the valid `history`, once `blend` is added to it."""
+    if not blend.room_type_digest:
+        return tags_digest + blend.settings_digest
+    had_own_type = history is None or history.context.endswith(_OWN_TYPE)
+    peers = _OWN_TYPE if had_own_type and not blend.has_other_room_types else "mixed"
+    return "/".join([tags_digest, blend.settings_digest, blend.room_type_digest, peers])
 
 
 def decay_support(blend: ClassMeans, round_count: int) -> ClassMeans | None:

@@ -56,6 +56,7 @@ from protoblend.aggregation.peer.search.selection import (
 )
 from protoblend.aggregation.sites import TileBlends
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.room_types import ALL_ROOM_TYPES
 
 
 class Fleet(NamedTuple):
@@ -75,6 +76,8 @@ class Fleet(NamedTuple):
     # `[site]`: see `CohortRanges`. They have no effect before algorithm version 5.
     outside_masks: Integers
     max_scales: Floats
+    # `[site]`: from the uploaded tag, by which a withdrawal finds it, and not the inferred type.
+    room_type_buckets: Integers
 
 
 class Reach(NamedTuple):
@@ -160,7 +163,19 @@ def blend_tile(
         )
         tile.is_rejected[:] = had_holders & (tile.selection.counts == 0)
     _blend_tile(fleet, own, tile, workspace)
+    _find_holder_buckets(fleet.room_type_buckets, tile.selection, blends.holder_buckets)
     return tile
+
+
+@compile_kernel
+def _find_holder_buckets(site_buckets: Integers, selection: Selection, buckets: Integers) -> None:
+    for query in range(len(buckets)):
+        lowest, highest = ALL_ROOM_TYPES, 0
+        for label in range(CLASS_COUNT):
+            for rank in range(selection.counts[label, query]):
+                bucket = site_buckets[selection.keys[label, query, rank] & SITE_MASK]
+                lowest, highest = min(lowest, bucket), max(highest, bucket)
+        buckets[query] = lowest if lowest == highest else ALL_ROOM_TYPES
 
 
 @compile_kernel
