@@ -6,11 +6,16 @@ from typing import Annotated
 import typer
 
 from protoblend.cli.column_options import (
+    DateColumnOption,
+    DecimalCommaOption,
     FeatureColumnsOption,
+    FiltersOption,
     IgnoredColumnsOption,
+    IgnoredLinesOption,
     LabelColumnOption,
     TimeColumnOption,
     TimeFormatOption,
+    TimeZoneOption,
     parse_column_options,
 )
 from protoblend.cli.options import JsonOption
@@ -59,6 +64,11 @@ def evaluate_fleet(
     label_column: LabelColumnOption = "label",
     time_column: TimeColumnOption = None,
     time_format: TimeFormatOption = None,
+    date_column: DateColumnOption = None,
+    time_zone: TimeZoneOption = None,
+    filters: FiltersOption = None,
+    ignored_lines: IgnoredLinesOption = None,
+    has_decimal_comma: DecimalCommaOption = False,
     feature_columns: FeatureColumnsOption = None,
     ignored_columns: IgnoredColumnsOption = None,
     predictions_path: Annotated[
@@ -112,7 +122,16 @@ def evaluate_fleet(
     options = EvaluateOptions(
         fleet_path=fleet_path,
         columns=parse_column_options(
-            label_column, time_column, time_format, feature_columns, ignored_columns
+            label=label_column,
+            time=time_column,
+            date=date_column,
+            time_format=time_format,
+            time_zone=time_zone,
+            features=feature_columns,
+            ignored=ignored_columns,
+            filters=filters,
+            ignored_lines=ignored_lines,
+            has_decimal_comma=has_decimal_comma,
         )._replace(site=site_column),
         test_from=test_from,
         encoder_path=encoder_path,

@@ -7,11 +7,16 @@ from typing import Annotated, Literal
 import typer
 
 from protoblend.cli.column_options import (
+    DateColumnOption,
+    DecimalCommaOption,
     FeatureColumnsOption,
+    FiltersOption,
     IgnoredColumnsOption,
+    IgnoredLinesOption,
     LabelColumnOption,
     TimeColumnOption,
     TimeFormatOption,
+    TimeZoneOption,
     parse_column_options,
 )
 from protoblend.cli.output import format_count
@@ -70,6 +75,15 @@ def run_site(
         int | None,
         typer.Option("--every", metavar="SECONDS", min=1, help="Print one summary per period."),
     ] = None,
+    silence_seconds: Annotated[
+        int | None,
+        typer.Option(
+            "--no-data-after",
+            metavar="SECONDS",
+            min=1,
+            help="Report a silent sensor. Default: 900, or three periods of --every.",
+        ),
+    ] = None,
     unlabelled_mean: Annotated[
         bool, typer.Option(help="Share one mean of many unlabelled rows, to find similar sites.")
     ] = True,
@@ -79,6 +93,11 @@ def run_site(
     label_column: LabelColumnOption = "label",
     time_column: TimeColumnOption = None,
     time_format: TimeFormatOption = None,
+    date_column: DateColumnOption = None,
+    time_zone: TimeZoneOption = None,
+    filters: FiltersOption = None,
+    ignored_lines: IgnoredLinesOption = None,
+    has_decimal_comma: DecimalCommaOption = False,
     feature_columns: FeatureColumnsOption = None,
     ignored_columns: IgnoredColumnsOption = None,
 ) -> None:
@@ -92,13 +111,14 @@ def run_site(
     import logging
     import sys
 
-    from protoblend.runtime.csv_records import open_csv
+    from protoblend.csv_input.records import open_csv
     from protoblend.runtime.memory import share_allocator_arenas
-    from protoblend.site.agent.features import match_features
+    from protoblend.site.agent.arrivals import TimedFile
+    from protoblend.site.agent.count_writer import CountWriter
+    from protoblend.site.agent.features import match_features, open_reader
     from protoblend.site.agent.output import CountFormatter
     from protoblend.site.agent.output_writer import OutputWriter, StalledLogFilter
     from protoblend.site.agent.processor import RowProcessor
-    from protoblend.site.agent.rows import RowReader
     from protoblend.site.agent.runner import handle_sigterm, run_agent
     from protoblend.site.onnx_encoder import load_encoder
     from protoblend.site.site import Site
@@ -116,22 +136,35 @@ def run_site(
         handlers=[log_handler], level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s"
     )
     columns = parse_column_options(
-        label_column, time_column, time_format, feature_columns, ignored_columns
+        label=label_column,
+        time=time_column,
+        date=date_column,
+        time_format=time_format,
+        time_zone=time_zone,
+        features=feature_columns,
+        ignored=ignored_columns,
+        filters=filters,
+        ignored_lines=ignored_lines,
+        has_decimal_comma=has_decimal_comma,
     )
     formatter = CountFormatter(
         site_id, output_format, has_details=details, period_seconds=period_seconds
     )
     # Never closed: the thread that reads it may be blocked in a read when the command ends.
-    source = sys.stdin.fileno() if input_path == "-" else input_path
-    stream = open_csv(source)
+    file = TimedFile(sys.stdin.fileno() if input_path == "-" else input_path)
+    stream = open_csv(file)
+    is_live = not stream.seekable()
     try:
         encoder = load_encoder(encoder_path) if encoder_path else None
         with (
-            OutputWriter(sys.stdout, has_live_input=not stream.seekable()) as output,
+            OutputWriter(sys.stdout, has_live_input=is_live) as writer,
+            CountWriter(
+                formatter, writer, has_live_input=is_live, silence_seconds=silence_seconds
+            ) as output,
             SiteStore(state_directory) as store,
         ):
-            reader = RowReader(stream, columns, reads_ahead=False)
-            if period_seconds and reader.is_file and not reader.header.time_indices:
+            reader = open_reader(stream, columns, store)
+            if period_seconds and reader.is_file and not reader.has_time_column:
                 raise ValueError("--every needs a time column in a file; pass --time-column")
             with Site(
                 site_id,
@@ -152,11 +185,11 @@ def run_site(
                     site,
                     reader,
                     store,
-                    drops_columns=not (feature_columns or store.has_own_encoder),
-                    reports_arrival_times=formatter.needs_times,
+                    formatter,
+                    checks_counters=not (feature_columns or store.has_own_encoder),
                 )
                 invalid_count = run_agent(
-                    site, reader, processor, formatter, output, wait_for_blend=wait
+                    site, reader, processor, output, file, wait_for_blend=wait
                 )
     except ValueError as error:
         raise ExpectedError(str(error)) from None

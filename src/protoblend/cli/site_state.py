@@ -1,16 +1,29 @@
 """`protoblend site label` and `protoblend site reset`, which change a site's state directory."""
 
 import os
-import time
-from datetime import UTC, datetime, tzinfo
+from datetime import UTC, datetime
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
-from protoblend.cli.column_options import LabelColumnOption, TimeColumnOption, TimeFormatOption
+from protoblend.cli.column_options import (
+    DateColumnOption,
+    DecimalCommaOption,
+    FiltersOption,
+    IgnoredColumnsOption,
+    IgnoredLinesOption,
+    LabelColumnOption,
+    TimeColumnOption,
+    TimeFormatOption,
+    TimeZoneOption,
+    parse_column_options,
+    parse_time_zone,
+)
 from protoblend.cli.output import format_count, print_line
 from protoblend.errors import ExpectedError
+
+_NO_ROWS = "no row. The agent's log says if the times of its rows are uncertain"
 
 StateOption = Annotated[
     Path, typer.Option("--state", help="The directory for the model, outbox and last blend.")
@@ -29,10 +42,6 @@ def label_rows(
             help="How long a label without an end holds at most. Default: 900.",
         ),
     ] = None,
-    time_zone: Annotated[
-        str | None,
-        typer.Option(metavar="ZONE", help="Of times without an offset: Europe/Paris, or +01:00."),
-    ] = None,
     row_time_zone: Annotated[
         str | None,
         typer.Option(metavar="ZONE", help="Of the sensor's times, if they have no offset."),
@@ -43,38 +52,91 @@ def label_rows(
     label_column: LabelColumnOption = "label",
     time_column: TimeColumnOption = None,
     time_format: TimeFormatOption = None,
+    date_column: DateColumnOption = None,
+    time_zone: TimeZoneOption = None,
+    filters: FiltersOption = None,
+    ignored_lines: IgnoredLinesOption = None,
+    has_decimal_comma: DecimalCommaOption = False,
+    ignored_columns: IgnoredColumnsOption = None,
+    end_column: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Each period's end. Default: end.")
+    ] = None,
+    time_marks: Annotated[
+        Literal["event", "start", "end"] | None,
+        typer.Option(help="What a single time marks: a moment, or a bound of an interval."),
+    ] = None,
+    in_column: Annotated[
+        str | None,
+        typer.Option(metavar="NAME[=VALUE]", help="The entries, such as in or direction=in."),
+    ] = None,
+    out_column: Annotated[
+        str | None,
+        typer.Option(metavar="NAME[=VALUE]", help="The exits, such as out or direction=out."),
+    ] = None,
+    amount_column: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="The people of a line with a direction. Default: count."),
+    ] = None,
+    is_cumulative: Annotated[
+        bool, typer.Option("--cumulative", help="The entries and exits are running totals.")
+    ] = False,
+    initial_count: Annotated[
+        int, typer.Option(min=0, help="The people in the room before the first entry or exit.")
+    ] = 0,
+    daily_reset: Annotated[
+        datetime | None,
+        typer.Option(formats=["%H:%M"], metavar="HH:MM", help="When the room is empty each day."),
+    ] = None,
 ) -> None:
     """Learn from true counts of the last 7 days, whether or not the agent runs.
 
     The input is CSV with the columns `time,label`, where each label holds until the next, or
-    `start,end,label`. Importing a file again changes nothing, and a corrected file corrects.
+    `start,end,label`, or a door counter's entries and exits. Importing a file again changes
+    nothing, and a corrected file corrects.
     """
     import msgspec
 
-    from protoblend.runtime.csv_records import open_csv
-    from protoblend.site.agent.columns import ColumnOptions
+    from protoblend.csv_input.records import open_csv
+    from protoblend.csv_input.times import format_time
     from protoblend.site.agent.label_file import read_label_file
-    from protoblend.site.agent.times import format_time
+    from protoblend.site.agent.label_table import LabelOptions
     from protoblend.site.labels import DEFAULT_MAX_HOLD_SECONDS
     from protoblend.site.state.label_import import submit_request
 
     _require_state_directory(state_directory)
-    zone = _parse_time_zone("--time-zone", time_zone) if time_zone else UTC
-    row_zone = _parse_time_zone("--row-time-zone", row_time_zone) if row_time_zone else None
-    is_device_local = bool(time.timezone or time.daylight)
-    columns = ColumnOptions(label_column, time_column, time_format)
+    row_zone = parse_time_zone("--row-time-zone", row_time_zone)
+    columns = parse_column_options(
+        label=label_column,
+        time=time_column,
+        date=date_column,
+        time_format=time_format,
+        time_zone=time_zone,
+        ignored=ignored_columns,
+        filters=filters,
+        ignored_lines=ignored_lines,
+        has_decimal_comma=has_decimal_comma,
+    )
+    if not in_column and (amount_column or is_cumulative or initial_count or daily_reset):
+        raise ExpectedError(
+            "--amount-column, --cumulative, --initial-count and --daily-reset need --in-column"
+        )
+    options = LabelOptions(
+        end_column=end_column,
+        time_marks=time_marks,
+        in_column=in_column,
+        out_column=out_column,
+        amount_column=amount_column,
+        is_cumulative=is_cumulative,
+        initial_count=initial_count,
+        daily_reset=daily_reset.time() if daily_reset else None,
+    )
     try:
         with open_csv(0 if input_path == "-" else input_path) as stream:
-            labels, has_used_time_zone, has_local_time = read_label_file(
-                stream, columns, max_hold_seconds or DEFAULT_MAX_HOLD_SECONDS, zone, row_zone
+            labels = read_label_file(
+                stream, columns, options, max_hold_seconds or DEFAULT_MAX_HOLD_SECONDS, row_zone
             )
     except ValueError as error:
         raise ExpectedError(f"{input_path}: {error}. No label was imported") from None
-    if has_used_time_zone and not time_zone:
-        raise ExpectedError(
-            f"the times in {input_path} have no offset; pass their zone as --time-zone, such as "
-            "Europe/Paris or UTC. No label was imported"
-        )
     source = input_path if input_path == "-" else ascii(os.path.abspath(input_path))
     labels = msgspec.structs.replace(
         labels,
@@ -82,7 +144,7 @@ def label_rows(
         replaces_source=replace,
         # Two inputs of a pipe need not be versions of one file.
         clears_gaps=input_path != "-",
-        has_local_times=(has_local_time or is_device_local) and not row_zone,
+        has_local_times=not row_zone,
         is_wall_clock=row_zone not in (None, UTC),
         has_utc_rows=row_zone == UTC,
     )
@@ -101,7 +163,7 @@ def label_rows(
         raise ExpectedError(
             f"no label matched. They span {format_time(labels.periods[0][0])} to "
             f"{format_time(labels.periods[-1][1])}, and the site has recorded "
-            + (f"rows from {format_time(span[0])} to {format_time(span[1])}" if span else "no row")
+            + (f"rows from {format_time(span[0])} to {format_time(span[1])}" if span else _NO_ROWS)
         )
 
 
@@ -136,17 +198,3 @@ def _require_state_directory(directory: Path) -> None:
         raise ExpectedError(
             f"run this as user {owner_id}, who owns {directory} and must read its new files"
         )
-
-
-def _parse_time_zone(option_name: str, name: str) -> tzinfo:
-    import zoneinfo
-
-    try:
-        if name == "UTC" or name[0] in "+-":
-            return datetime.strptime(name.replace("UTC", "Z"), "%z").tzinfo or UTC
-        return zoneinfo.ZoneInfo(name)
-    except (ValueError, OSError, zoneinfo.ZoneInfoNotFoundError):
-        raise typer.BadParameter(
-            f"{name!r} is neither an offset such as +01:00 nor a zone of this system's tzdata",
-            param_hint=option_name,
-        ) from None

@@ -10,7 +10,10 @@ import numpy as np
 from rich.console import Console
 from rich.progress import Progress
 
-from protoblend.evaluation.fleet_csv import CsvFleet, format_time, load_fleet_csv
+from protoblend.csv_input.columns import ColumnOptions
+from protoblend.csv_input.names import format_names
+from protoblend.csv_input.times import format_time
+from protoblend.evaluation.fleet_csv import CsvFleet, load_fleet_csv
 from protoblend.evaluation.fleet_file import load_fleet_file
 from protoblend.evaluation.label_curve import measure_label_curve
 from protoblend.evaluation.report import build_report
@@ -29,7 +32,6 @@ from protoblend.simulation.fleets.scenarios import (
     get_generator,
     get_scenario,
 )
-from protoblend.site.agent.columns import ColumnOptions, format_names
 from protoblend.site.archive import write_archive
 from protoblend.site.onnx_encoder import load_encoder
 
@@ -174,6 +176,8 @@ def _open_csv_fleet(path: Path, options: EvaluateOptions, error_console: Console
     )
     for message in fleet.invalid_row_messages:
         error_console.print(f"Warning: skipped {message}")
+    if fleet.unused_names:
+        error_console.print(f"Ignoring the column {format_names(fleet.unused_names)}.")
     if fleet.counter_names:
         names = format_names(fleet.counter_names)
         error_console.print(f"Warning: ignoring columns that count rows or time: {names}")

@@ -5,8 +5,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.csv_input.times import TimeParser
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.agent.times import TimeParser
 from protoblend.site.archive import ARCHIVE_ERRORS
 
 _NUMERIC_KINDS = "biuf"
@@ -52,7 +52,8 @@ class FleetArrays:
         """Return seconds, from numbers of seconds, text, `datetime64` or `timedelta64` values."""
         values = self._read_column(name, "iufMmU", "seconds or dates", rows_name, row_count)
         if values.dtype.kind == "U":
-            return np.array([*map(TimeParser(name).parse_time, values.tolist())])
+            parser = TimeParser(name)
+            return np.array([time.seconds for time in map(parser.parse_time, values.tolist())])
         _require_all(np.isfinite(values), name, values, "a finite time")
         if values.dtype.kind == "M":
             values = values.astype("datetime64[us]") - np.datetime64(0, "us")

@@ -8,14 +8,22 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.csv_input.cells import parse_text
+from protoblend.csv_input.columns import ColumnOptions
+from protoblend.csv_input.outliers import find_isolated_times, find_misplaced_times
+from protoblend.csv_input.records import open_csv
+from protoblend.csv_input.rows import (
+    COUNTER_ROW_COUNT,
+    InvalidRow,
+    Row,
+    RowReader,
+    find_counter_columns,
+)
+from protoblend.csv_input.times import TimeKind, TimeParser, format_time
 from protoblend.evaluation.sources import SiteData, SiteInfo, validate_tags
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
-from protoblend.runtime.csv_records import open_csv, parse_text
 from protoblend.runtime.text import CONTROL_CHARACTER
-from protoblend.site.agent.columns import COUNTER_ROW_COUNT, ColumnOptions, find_counter_columns
-from protoblend.site.agent.rows import InvalidRow, Row, RowReader
-from protoblend.site.agent.times import TimeParser, find_isolated_times, find_misplaced_times
-from protoblend.site.agent.times import format_time as format_time
+from protoblend.site.encoder import MAX_FEATURE_COUNT
 
 SITE_COLUMN = "site"
 _MAX_REPORTED_ROW_COUNT = 5
@@ -40,8 +48,13 @@ class CsvFleet:
     """Rows before `test_start` (Unix seconds) are for training. Later ones are counted in order."""
 
     def __init__(self, reader: RowReader, test_from: str | None, drops_counters: bool) -> None:
-        if not reader.header.time_indices:
+        if not reader.has_time_column:
             raise ValueError("the header names no time column; pass --time-column")
+        if (feature_count := len(reader.feature_names)) > MAX_FEATURE_COUNT:
+            raise ValueError(
+                f"the header names {feature_count:,} features; the limit is {MAX_FEATURE_COUNT:,}"
+            )
+        self.unused_names = reader.list_unused_names()
         self.invalid_row_count = 0
         self.invalid_row_messages: list[str] = []
         self._sites: dict[str, _SiteRows] = {}
@@ -74,7 +87,8 @@ class CsvFleet:
         if test_from is None:
             self.test_start = find_last_day_start(self._times[is_labelled])
         else:
-            self.test_start = TimeParser("--test-from").parse_time(test_from)
+            parser = TimeParser("--test-from", time_zone=reader.options.time_zone)
+            self.test_start = parser.parse_time(test_from).seconds
         is_scored = is_labelled & (self._times >= self.test_start)
         if not is_scored.any():
             raise ValueError(f"no labelled row is as late as --test-from {test_from}")
@@ -122,6 +136,8 @@ class CsvFleet:
         features, times = bytearray(), array.array("d")
         labels, numbers = array.array("q"), array.array("q")
         warm_up_count, warm_up_message, error_count = 0, "", 0
+        # The number of the first row with each kind of time.
+        kind_rows: dict[TimeKind, int] = {}
         for row in reader:
             if isinstance(row, InvalidRow) and row.is_warm_up:
                 warm_up_count, warm_up_message = warm_up_count + 1, row.message
@@ -138,8 +154,14 @@ class CsvFleet:
                 self._add_site_row(site_id, row, len(labels))
                 features += row.features.astype(np.float32).data
                 labels.append(_NO_LABEL if row.label is None else row.label)
-                times.append(row.time)
+                times.append(row.time.seconds)
+                kind_rows.setdefault(row.time.kind, row.number)
                 numbers.append(row.number)
+        if {TimeKind.NAIVE, TimeKind.ABSOLUTE} <= kind_rows.keys():
+            raise ValueError(
+                f"the time of row {kind_rows[TimeKind.ABSOLUTE]} has an offset, and that of row "
+                f"{kind_rows[TimeKind.NAIVE]} has none; pass its zone as --time-zone"
+            )
         if incomplete_count := reader.invalid_row_count - error_count:
             self.invalid_row_count += incomplete_count
             self.invalid_row_messages.append(

@@ -12,7 +12,7 @@ import msgspec
 from protoblend.protocol.blends import Blend, request_compact_blend
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.spaces import SpaceDefinition
-from protoblend.protocol.uploads import MODE_TAG, Upload, create_upload
+from protoblend.protocol.uploads import MODE_TAG, STATUS_TAG, Upload, create_upload
 from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
 from protoblend.site.client.outcomes import RoundResult
 from protoblend.site.client.tokens import TokenSource, read_token
@@ -20,6 +20,7 @@ from protoblend.site.errors import AuthenticationError, ClusterUnavailableError,
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.upload_budget import defer_minor_changes
 
+NO_DATA_STATUS = "no_data"
 # After a failure that needs an operator, such as a revoked token.
 ERROR_DELAY_SECONDS = 60.0
 MISSED_BLEND_TIMEOUT_SECONDS = 5.0
@@ -50,6 +51,7 @@ class RoundRunner:
         self._has_definitions = True
         self._may_have_legacy_peers = True
         self._may_have_missed_blend = True
+        self.is_sensor_silent = False
 
     async def send_upload(self, timeout_seconds: float, *, is_periodic: bool = False) -> Receipt:
         self._may_have_missed_blend = True
@@ -111,6 +113,9 @@ class RoundRunner:
             return create_upload(upload.space, [], [], [], upload.tags)
         if is_periodic and not self._state.has_unsent_corrections:
             upload = defer_minor_changes(upload, self._state.comparable_upload)
+        if self.is_sensor_silent:
+            tags = dict.fromkeys({MODE_TAG, STATUS_TAG} & upload.tags.keys(), NO_DATA_STATUS)
+            upload = msgspec.structs.replace(upload, tags=upload.tags | tags)
         if self._client.schedule.has_conflicting_upload:
             upload = msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
         return request_compact_blend(upload, self._client.last_blend)

@@ -236,6 +236,15 @@ class Site:
         with self._state.change_store() as store:
             store.select_features(indices)
 
+    def set_sensor_silent(self, is_silent: bool) -> None:
+        """While the sensor sends no rows, uploads have the status `no_data`."""
+        self._rounds.is_sensor_silent = is_silent
+
+    def set_naive_times(self, has_naive_times: bool) -> None:
+        """Save whether the next rows' times are those of an unknown zone, read as UTC."""
+        with self._state.change_store() as store:
+            store.settings.has_naive_times = has_naive_times
+
     def save(self) -> None:
         """Write the new samples to the state directory. Raises `StateError`."""
         self._state.save()

@@ -6,6 +6,8 @@ import os
 import tempfile
 import zipfile
 import zlib
+from datetime import UTC
+from datetime import time as ClockTime
 from pathlib import Path
 
 import msgspec
@@ -17,6 +19,9 @@ from protoblend.admin.provisioning.replacements import Replacement, ReplacementR
 from protoblend.admin.provisioning.site_list import read_sites
 from protoblend.config.cutoffs import Cutoffs
 from protoblend.config.node import ConfigError, load_toml
+from protoblend.csv_input.cells import AmbiguousInputError
+from protoblend.csv_input.columns import ColumnOptions
+from protoblend.csv_input.rows import Row, RowReader
 from protoblend.evaluation.fleet_csv import load_fleet_csv
 from protoblend.evaluation.fleet_file import load_fleet_file
 from protoblend.node.state.views.absent_sites import AbsentSites
@@ -24,10 +29,8 @@ from protoblend.node.state.views.cache_file import CacheFile
 from protoblend.node.state.views.dashboard.activity import SavedActivity
 from protoblend.protocol import limits
 from protoblend.protocol.certificates import format_cutoff_name, parse_cutoff_name
-from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
-from protoblend.site.agent.rows import Row, RowReader
-from protoblend.site.agent.times import AmbiguousTimeError
+from protoblend.site.agent.label_table import LabelOptions
 from protoblend.site.encoder import create_encoder
 from protoblend.site.errors import StateError
 from protoblend.site.labels import LabelResult, create_periods
@@ -118,12 +121,12 @@ def check_agent_input(content):
             reader._parse_plain_row = lambda text: None
         try:
             rows = [row for row in reader if isinstance(row, Row)]
-        except AmbiguousTimeError:
+        except AmbiguousInputError:
             return False
         results.append([row._replace(features=row.features.tolist()) for row in rows])
     assert results[0] == results[1]
     for row in rows:
-        assert np.isfinite(np.float32([*row.features, row.time or 0])).all()
+        assert np.isfinite(np.float32([*row.features, row.time[0] if row.time else 0])).all()
         assert row.label in (None, *range(limits.CLASS_COUNT))
     return bool(rows)
 
@@ -151,7 +154,11 @@ def create_site_state_target():
 def check_label_file(content):
     try:
         stream = io.StringIO(content.decode(errors="replace"), newline=None)
-        labels = read_label_file(stream, ColumnOptions(), 900).labels
+        options = LabelOptions(in_column="in", out_column="out", daily_reset=ClockTime(3))
+        has_passages = content.startswith(b"in")
+        labels = read_label_file(
+            stream, ColumnOptions(time_zone=UTC), options if has_passages else None
+        )
     except ValueError:
         return False
     assert (np.diff(np.ravel(labels.periods)) >= 0).all()
@@ -208,17 +215,18 @@ def create_definition_target():
 
 LABEL_REQUEST = msgspec.msgpack.encode(create_periods([0, 1, 2], [3, None, 5], None, 900, "a.csv"))
 LABEL_FILES = [
+    b"in,out,service_date,end\n2,0,20270108,23:30\n0,1,20270108,24:00\n1,,20270108,27:30\n",
     b"time,label\n2027-01-08 09:00,3\n1799400000,\n20270108101500,0\n",
     b'Date;From;To;Label;Room\n08.01.2027;9:00;9:30;2;"a"\n08.01.2027;9:15;10:00;2;a\n',
 ]
 AGENT_INPUTS = [
     b"time,a,b,label\n2027/01/08 1:25 PM,0.5,-2e3,3\n20270108,1,4,\n1.8e12,1,4,0\n",
-    b'sep=;\nid;label;a;b;weather\n7;20;0,5;1;"wet"\n7;;1;2;dry\n',
+    b'sep=;\nid;label;a;b;note\n7;20;0,5;1;"wet"\n7;;1;2;dry\n',
 ]
 SITE_LIST = b'Sites\nSite ID;room type;hardware\nbus-1;bus;"ap;1"\r\nbus-2;;\nbus-1;bus;\n'
 FLEET_CSV = (
-    b"site,time,hardware,tag_floor,label,a,b\nx,2027-01-08 09:00,ap,3,1,2,20\n"
-    b"x,2027-01-08 09:01,,,,1,10\ny,1799485200,ap,,4,8,-8e1\nx,2027-01-09T09:00:10Z,,,2,6,60\n"
+    b"site,time,hardware,tag_floor,label,a,b\nx,2027-01-08 09:00Z,ap,3,1,2,20\n"
+    b"x,2027-01-08 09:01Z,,,,1,10\ny,1799485200,ap,,4,8,-8e1\nx,2027-01-09T09:00:10Z,,,2,6,60\n"
 )
 ENCODER_ARRAYS = {"format": "protoblend-encoder", "format_version": 1} | create_encoder(
     3

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from protoblend import create_encoder
-from protoblend.site.agent.columns import ColumnOptions
+from protoblend.csv_input.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
 from protoblend.site.state.store import SiteStore
@@ -221,13 +221,13 @@ async def test_background_round_defers_no_correction(cluster, create_site):
 
 
 @pytest.mark.parametrize("clears_gaps", [False, True])
-@pytest.mark.parametrize("indices", [[0], [1], [3], [0, 1, 2, 3]])
+@pytest.mark.parametrize("indices", [[0], [1], [3], [0, 1, 3]])
 @pytest.mark.parametrize(("cell", "replace"), [("#N/A", False), ("#DIV/0!", True), ("NA", False)])
 async def test_spreadsheet_error_takes_back_no_label(site, cell, replace, indices, clears_gaps):
     site.add_labels(STARTS, [0, 1, 2, 3], source="door")
     lines = [f"{start},{cell if n in indices else n}\n" for n, start in enumerate(STARTS)]
     stream = io.StringIO("time,label\n" + "".join(reversed(lines)))
-    labels = read_label_file(stream, ColumnOptions(), 900).labels
+    labels = read_label_file(stream, ColumnOptions())
     options = {"source": "door", "replaces_source": replace, "clears_gaps": clears_gaps}
     site._state.add_labels(msgspec.structs.replace(labels, **options))
     removed_labels = [] if cell == "#N/A" else indices

@@ -1,14 +1,20 @@
 """Reads sites and their inventory tags from a CSV file as spreadsheets save it."""
 
 import io
+from collections.abc import Iterator
 from pathlib import Path
 
 from protoblend.admin.errors import AdminError
+from protoblend.csv_input.cells import parse_text
+from protoblend.csv_input.columns import ColumnOptions, ColumnPool
+from protoblend.csv_input.headers import Header
+from protoblend.csv_input.records import Record
+from protoblend.csv_input.table import InvalidLine, Table
 from protoblend.protocol.admin import Cohort
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.limits import MAX_TAG_LENGTH
-from protoblend.runtime.csv_records import RecordReader, normalize_name, parse_text
+from protoblend.runtime.text import normalize_name
 
 MAX_FILE_SIZE_BYTES = 256 << 20
 _SUMMARY_LABELS = {"total", "total:", "totals", "subtotal", "sum"}
@@ -20,6 +26,38 @@ _COLUMN_NAMES = [
 ]
 
 
+class _SiteTable(Table[tuple[int, list[str]]]):
+    """A row is its line number, and its cell for each of `_COLUMN_NAMES`."""
+
+    allows_repeated_names = True
+
+    def _is_first_header(self, header: Header) -> bool:
+        return True
+
+    def _assign_roles(self, pool: ColumnPool) -> None:
+        self._column_indices: list[int | None] = []
+        for names in _COLUMN_NAMES:
+            indices = [index for index, name in enumerate(self.header.names) if name in names]
+            if len(indices) > 1:
+                raise ValueError(f"the header has more than one {names[0]} column")
+            self._column_indices.append(indices[0] if indices else None)
+        self._text_indices = [index for index in self._column_indices if index is not None]
+
+    def _is_comment(self, text: str) -> bool:
+        """A site that was left out silently would lack its token."""
+        return False
+
+    def _parse_row(self, record: Record) -> tuple[int, list[str]]:
+        # A row of only the site id cannot have a value in the wrong column.
+        text, delimiter = record.text, self.header.delimiter
+        is_short = self._column_indices[0] == 0 and delimiter not in text and '"' not in text
+        cells = [text] + len(self.header.names) * [""] if is_short else self._split_row(text)
+        if "id" in text.casefold() and any(normalize_name(x) in _COLUMN_NAMES[0] for x in cells):
+            raise ValueError("it is a header with other columns than the first one")
+        indices = self._column_indices
+        return record.line_number, ["" if i is None else cells[i].strip() for i in indices]
+
+
 def read_sites(path: Path, *, keeps_tags: bool = True) -> dict[str, Cohort]:
     """Return the distinct sites in file order, each with its tags. Raises `AdminError`."""
     with path.open("rb") as file:
@@ -28,17 +66,9 @@ def read_sites(path: Path, *, keeps_tags: bool = True) -> dict[str, Cohort]:
         raise AdminError(f"{path} is larger than the limit of {MAX_FILE_SIZE_BYTES >> 20} MiB")
     # The encoding of the columns that are not read does not matter.
     text = content.decode("utf-8-sig", errors="replace")
-    records = RecordReader(io.StringIO(text, newline=None))
-    try:
-        column_indices = _find_columns(records.find_header(_COLUMN_NAMES[0]))
-    except ValueError as error:
-        raise AdminError(f"{path}: {error}") from None
     sites: dict[str, Cohort] = {}
-    for record in records:
+    for line_number, (site_id, room_type, hardware) in _read_rows(path, text):
         try:
-            site_id, room_type, hardware = _select_cells(records, record.text, column_indices)
-            if normalize_name(site_id) in _COLUMN_NAMES[0]:
-                continue
             _validate_site_id(site_id)
             earlier = sites.setdefault(site_id, _UNKNOWN_COHORT)
             if not keeps_tags:
@@ -48,7 +78,7 @@ def read_sites(path: Path, *, keeps_tags: bool = True) -> dict[str, Cohort]:
                 _merge_tags("hardware", earlier.hardware, hardware),
             )
         except (ProblemError, ValueError) as error:
-            raise AdminError(f"{path}, line {record.line_number}: {error}") from None
+            raise AdminError(f"{path}, line {line_number}: {error}") from None
     if not sites:
         raise AdminError(f"{path} has no site under its site_id header")
     return sites
@@ -75,20 +105,13 @@ def _merge_tags(column_name: str, earlier_tag: str, tag: str) -> str:
     return tag or earlier_tag
 
 
-def _find_columns(header: list[str]) -> list[int | None]:
-    """Return the index of each of `_COLUMN_NAMES`. Raises `ValueError` for a repeated one."""
-    column_indices: list[int | None] = []
-    for names in _COLUMN_NAMES:
-        indices = [index for index, cell in enumerate(header) if normalize_name(cell) in names]
-        if len(indices) > 1:
-            raise ValueError(f"the header has more than one {names[0]} column")
-        column_indices.append(indices[0] if indices else None)
-    return column_indices
-
-
-def _select_cells(records: RecordReader, text: str, column_indices: list[int | None]) -> list[str]:
-    # A row of only the site id cannot have a value in the wrong column.
-    if column_indices[0] == 0 and records.delimiter not in text and '"' not in text:
-        return [text.strip(), "", ""]
-    cells = records.split_row(text)
-    return ["" if index is None else cells[index].strip() for index in column_indices]
+def _read_rows(path: Path, text: str) -> Iterator[tuple[int, list[str]]]:
+    stream = io.StringIO(text, newline=None)
+    try:
+        table = _SiteTable(stream, ColumnOptions(), _COLUMN_NAMES[0], "Add a header row")
+        for row in table.read_lines():
+            if isinstance(row, InvalidLine):
+                raise ValueError(row.message)
+            yield row
+    except ValueError as error:
+        raise AdminError(f"{path}: {error}") from None

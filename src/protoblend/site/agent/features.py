@@ -2,16 +2,41 @@
 
 import logging
 import re
+from typing import TextIO
 
-from protoblend.runtime.csv_records import normalize_name
-from protoblend.site.agent.columns import ColumnOptions, format_names
-from protoblend.site.agent.rows import RowReader
-from protoblend.site.encoder import FeatureEncoder, MissingEncoder, create_encoder
+from protoblend.csv_input.columns import ColumnOptions
+from protoblend.csv_input.names import format_names
+from protoblend.csv_input.rows import RowReader
+from protoblend.site.encoder import (
+    MAX_FEATURE_COUNT,
+    FeatureEncoder,
+    MissingEncoder,
+    create_encoder,
+)
 from protoblend.site.state.store import SiteStore
 
+_UNSAVED_NAME = re.compile(r"label|time|unnamed column \d+")
 _NUMBER = re.compile(r"\d+")
 
 _logger = logging.getLogger("protoblend.site")
+
+
+def open_reader(stream: TextIO, options: ColumnOptions, store: SiteStore) -> RowReader:
+    """Read the header. Only a site whose columns this version has chosen refuses an ambiguity.
+
+    Once it has read its first rows, a time on a pipe that turns ambiguous does not stop it either.
+    """
+    settings = store.settings
+    if not (settings.feature_names or (store.model and store.model.can_predict)):
+        settings.column_check = "pending"
+    reader = RowReader(
+        stream,
+        options,
+        saved_names=settings.feature_names or (),
+        is_strict=settings.column_check != "none",
+    )
+    reader.refuses_ambiguous_times &= reader.is_file or settings.column_check == "pending"
+    return reader
 
 
 def match_features(
@@ -27,21 +52,17 @@ def match_features(
         encoder = store.encoder
     if isinstance(encoder, MissingEncoder):
         raise ValueError(f"{encoder.create_error()}. To switch to another, pass --encoder")
-    # Waiting for the first row delays the first round, so do it only if the header does not fit.
-    consumer = encoder or (model and model.encoder)
-    if (
-        consumer
-        and consumer.feature_count < len(reader.feature_names)
-        and not store.settings.feature_names
-    ):
-        reader.drop_text_columns()
     names = _choose_names(reader, options, store, has_samples=model is not None)
     # Version 0.1 saved no names, and took every column except `label` and `time` as a feature.
-    all_names = [name for name in reader.header.names if name not in ("", "label", "time")]
+    all_names = [name for name in reader.header.names if not _UNSAVED_NAME.fullmatch(name)]
     saved_names = store.settings.feature_names or all_names
     is_migrated = model and not store.settings.feature_names
     if is_migrated and encoder and len(names) < encoder.feature_count == len(all_names):
         names = all_names
+    if len(names) > MAX_FEATURE_COUNT:
+        raise ValueError(
+            f"the header names {len(names):,} features; the limit is {MAX_FEATURE_COUNT:,}"
+        )
     if encoder and encoder.feature_count != len(names):
         raise ValueError(
             f"the header names {len(names)} features; the encoder takes {encoder.feature_count}. "
@@ -49,7 +70,7 @@ def match_features(
         )
     # A column that the header still has was not renamed.
     deselected_names = set(store.settings.feature_names or ()).intersection(reader.header.names)
-    deselected_names -= {*names, *_collect_excluded_names(options)}
+    deselected_names -= {*names, *options.collect_reserved_names()}
     if model and deselected_names and len(names) == len(saved_names):
         raise ValueError(
             f"--feature-columns replaces the feature {format_names(sorted(deselected_names))} of "
@@ -63,9 +84,7 @@ def match_features(
         store.settings.feature_names = None
     store.set_feature_names(names)
     reader.select_features(names)
-    used_names = {*names, *(reader.header.names[index] for index in reader.header.time_indices)}
-    used_names |= {"", normalize_name(options.label), *map(normalize_name, options.ignored)}
-    if unused_names := [name for name in reader.header.names if name not in used_names]:
+    if unused_names := reader.list_unused_names():
         _logger.info("ignoring the column %s", format_names(unused_names))
     return encoder or create_encoder(len(names))
 
@@ -89,7 +108,7 @@ def _adapt_store(
     else:
         # The recorded rows have other features, so later labels must not match them.
         store.replace_model(store.model.create_successor(create_encoder(len(names))))
-        store.settings.feature_names = None
+        store.settings.feature_names, store.settings.column_check = None, "pending"
 
 
 def _is_renumbered(names: list[str], saved_names: list[str]) -> bool:
@@ -103,14 +122,10 @@ def _is_renumbered(names: list[str], saved_names: list[str]) -> bool:
     return describe_names(names) == describe_names(saved_names)
 
 
-def _collect_excluded_names(options: ColumnOptions) -> set[str]:
-    return set(map(normalize_name, [*options.ignored, options.time or "", options.label]))
-
-
 def _choose_names(
     reader: RowReader, options: ColumnOptions, store: SiteStore, *, has_samples: bool
 ) -> list[str]:
-    ignored_names = _collect_excluded_names(options)
+    ignored_names = options.collect_reserved_names()
     saved_names = [name for name in store.settings.feature_names or () if name not in ignored_names]
     if options.features is not None:
         # Other names take the saved features' positions, as after a rename.

@@ -7,25 +7,26 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from protoblend.site.rounds import NO_DATA_STATUS
+
 
 class Count(NamedTuple):
     """The result for one row. The values are None if the row has no count."""
 
-    row: int
+    # None in a report of silence.
+    row: int | None
     time: float | None
     value: int | None
     low: int | None
     high: int | None
     status: str
-    # Replaces `time`, which is only a date, unless the periods are whole days.
-    period_time: float | None = None
 
 
 class _Period:
     """Histograms of a period's counts, so that its length does not affect memory."""
 
     def __init__(self) -> None:
-        self.last_row = 0
+        self.last_row: int | None = None
         self.statuses = collections.Counter[str]()
         self.histograms = [collections.Counter[int]() for _ in range(3)]
 
@@ -60,30 +61,33 @@ class CountFormatter:
         self.header = ",".join(self._names) + "\n" if self._is_csv else ""
         # Plain CSV repeats the input's time, and leaves it empty if there is none.
         self.needs_times = bool(period_seconds) or not self._is_csv
-        self._period_seconds = period_seconds
+        self.period_seconds = period_seconds
         # By their start times.
         self._open_periods = collections.defaultdict[float, _Period](_Period)
         self._last_start_time = math.nan
 
     def format_counts(self, counts: Iterable[Count]) -> str:
         """Return the lines for `counts`, or for the periods that they end."""
-        if seconds := self._period_seconds:
+        if seconds := self.period_seconds:
             counts = [summary for count in counts for summary in self._add_count(count, seconds)]
         return "".join(map(self._format_count, counts))
 
     def format_open_periods(self) -> str:
-        """Call this at the end of the input."""
+        """Call this when no more rows are expected."""
         return "".join(map(self._format_count, self._close_periods(list(self._open_periods))))
+
+    def format_silence(self, seconds: float) -> str:
+        """Return the open periods, and a line without a count for the Unix time `seconds`."""
+        step = self.period_seconds or 1
+        count = Count(None, seconds // step * step, None, None, None, NO_DATA_STATUS)
+        return self.format_open_periods() + self._format_count(count)
 
     def _add_count(self, count: Count, period_seconds: float) -> list[Count]:
         """A period ends with a row of the next one. After a jump in time, it takes two rows."""
         if count.time is None:
-            # A later header of a file has no time column.
+            # The time of a file's row is ambiguous.
             return [count]
-        seconds = count.time
-        if count.period_time is not None and period_seconds % 86400:
-            seconds = count.period_time
-        start_time = seconds // period_seconds * period_seconds
+        start_time = count.time // period_seconds * period_seconds
         self._open_periods[start_time].add_count(count)
         ended_times = [
             time

@@ -79,10 +79,12 @@ class OutputWriter:
                 self._buffer += text.encode()
                 self._condition.notify_all()
 
-    def flush_lines(self) -> None:
+    def flush_lines(self, last_text: str = "") -> None:
         """Ignore further lines, and wait up to `STALL_TIMEOUT_SECONDS` for the buffered ones."""
         with self._condition:
+            self._buffer += last_text.encode()
             self._is_closing = True
+            self._condition.notify_all()
             self._condition.wait_for(lambda: self._error or not self._buffer, STALL_TIMEOUT_SECONDS)
 
     def _write_buffer(self) -> None:

@@ -11,10 +11,10 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.agent.columns import COUNTER_ROW_COUNT, find_counter_columns, format_names
-from protoblend.site.agent.output import Count
-from protoblend.site.agent.rows import Row, RowReader
-from protoblend.site.agent.times import format_time
+from protoblend.csv_input.names import format_names, format_option
+from protoblend.csv_input.rows import COUNTER_ROW_COUNT, Row, RowReader, find_counter_columns
+from protoblend.csv_input.times import TimeKind, format_time
+from protoblend.site.agent.output import Count, CountFormatter
 from protoblend.site.errors import StateError
 from protoblend.site.site import Site
 from protoblend.site.state.store import SiteStore
@@ -24,16 +24,13 @@ _NO_MODEL_STATUS = "no_model"
 # A larger step between the times of two rows is reported.
 _MAX_BACKWARD_STEP_SECONDS, _MAX_FORWARD_STEP_SECONDS = 3600, 7 * 86400
 
-# In the saved rows, a counter increases in this share of the steps. It may restart with the sensor.
-_MIN_INCREASING_SHARE = 0.9
-_EVIDENCE_ROW_COUNT = 256
-
 _logger = logging.getLogger("protoblend.site")
 
 
 class RowProcessor:
-    """With `drops_columns`, a feature that turns out to be text or a counter leaves the site,
-    unless the site's saved samples or rows show otherwise.
+    """A row whose time is uncertain is counted or learned, but no later label matches it.
+
+    With `checks_counters`, a new site refuses a feature that counts its first rows.
     """
 
     def __init__(
@@ -41,68 +38,59 @@ class RowProcessor:
         site: Site,
         reader: RowReader,
         store: SiteStore,
+        formatter: CountFormatter,
         *,
-        drops_columns: bool,
-        reports_arrival_times: bool,
+        checks_counters: bool,
     ) -> None:
         self.has_unsaved_samples = False
         self.invalid_row_count = 0
-        self._site = site
-        self._reader = reader
-        self._store = store
+        self._site, self._reader, self._store = site, reader, store
+        self._checks_counters = checks_counters
         self._legacy_row_digests = np.frombuffer(store.legacy_row_digests or b"", "S8")
-        self._reports_arrival_times = reports_arrival_times and not reader.is_file
-        self._has_reported_incomplete_time = False
+        self._reports_arrival_times = formatter.needs_times and not reader.is_file
+        self._needs_time_of_day = bool((formatter.period_seconds or 0) % 86400)
+        self._reported_causes: set[str] = set()
         self._last_time: float | None = None
-        self._column_names: Sequence[str] = reader.feature_names
-        self._feature_indices: slice | list[int] = slice(None)
-        # None once counters are no longer looked for.
-        self._first_rows: list[Row] | None = [] if drops_columns else None
-        # Marks the features that the saved data allow to be counters. None without saved data.
-        self._may_be_counter = _find_increasing_features(store) if drops_columns else None
-
-    def drop_text_columns(self) -> None:
-        """Call this before the first row is read. A site with data has already found them."""
-        if self._first_rows is not None and self._may_be_counter is None:
-            self._reader.drop_text_columns(may_revise=True)
-            self._select_columns(self._reader.feature_names)
+        # ABSOLUTE or NAIVE: that of this run's first row with either.
+        self._time_kind: TimeKind | None = None
+        self._first_features: list[NDArray[np.float64]] = []
 
     def process_rows(self, rows: Sequence[Row]) -> list[Count]:
         """Learn from the labelled rows, without saving. Returns a count for each other row."""
         # Only a restart counts with the labels of a state that has replaced this one.
         self._store.validate_directory()
+        if self._store.settings.column_check == "pending":
+            self._check_first_rows(rows)
         self._report_time_jump(rows)
+        if len(self._legacy_row_digests):
+            rows = self._remove_evicted_rows(rows)
         counts = []
-        for names, group in itertools.groupby(rows, lambda row: row.feature_names):
-            self._select_columns(names)
-            counts += self._process_group(list(group))
+        for is_labelled, group in itertools.groupby(rows, lambda row: row.label is not None):
+            if is_labelled:
+                for _, batch in itertools.groupby(group, _has_date_and_time):
+                    self._learn_rows(list(batch))
+            else:
+                counts += self._count_rows(list(group))
         return counts
 
-    def _select_columns(self, names: Sequence[str]) -> None:
-        """Remove the features that the reader has found to be text."""
-        if len(names) == len(self._column_names):
+    def _check_first_rows(self, rows: Sequence[Row]) -> None:
+        self._first_features += [row.features for row in rows[:COUNTER_ROW_COUNT]]
+        if len(self._first_features) < COUNTER_ROW_COUNT:
             return
-        text_names = sorted(set(self._column_names).difference(names))
-        _logger.info("ignoring the column %s, without numbers", format_names(text_names))
-        indices, self._column_names = list(map(self._column_names.index, names)), names
-        self._site.select_features(indices)
-        if rows := self._first_rows:
-            self._first_rows = [row._replace(features=row.features[indices]) for row in rows]
-
-    def _process_group(self, rows: Sequence[Row]) -> list[Count]:
-        if self._first_rows is None:
-            return self._process_runs(rows)
-        head_count = COUNTER_ROW_COUNT - len(self._first_rows)
-        self._first_rows += rows[:head_count]
-        counts = self._process_runs(rows[:head_count])
-        if len(self._first_rows) == COUNTER_ROW_COUNT:
-            self._drop_counters(self._first_rows)
-            self._first_rows = None
-        return counts + self._process_runs(rows[head_count:])
+        is_counter = find_counter_columns(np.array(self._first_features))
+        if self._checks_counters and is_counter.any():
+            names = list(itertools.compress(self._reader.feature_names, is_counter))
+            raise ValueError(
+                f"the column {format_names(names)} rises in each of the first {COUNTER_ROW_COUNT} "
+                f"rows, as a counter or a clock does; pass "
+                f"{format_option('--ignore-column', ','.join(names))}, or --feature-columns if it "
+                "is a feature"
+            )
+        self._store.settings.column_check, self._first_features = "passed", []
 
     def _report_time_jump(self, rows: Sequence[Row]) -> None:
         """Warn about the first jump of `rows` only, because a shuffled file has many."""
-        times = np.array([self._last_time, *(row.time for row in rows)], np.float64)
+        times = np.array([self._last_time, *(row.time and row.time[0] for row in rows)], np.float64)
         steps, self._last_time = np.diff(times), times[-1]
         is_jump = (steps < -_MAX_BACKWARD_STEP_SECONDS) | (steps > _MAX_FORWARD_STEP_SECONDS)
         for index in np.flatnonzero(is_jump)[:1]:
@@ -111,35 +99,12 @@ class RowProcessor:
                 "row %d: the time jumps from %s to %s", rows[index].number, previous, current
             )
 
-    def _drop_counters(self, rows: Sequence[Row]) -> None:
-        is_counter = find_counter_columns(self._stack_features(rows))
-        if self._may_be_counter is not None:
-            is_counter &= self._may_be_counter
-        if is_counter.any():
-            _logger.warning(
-                "ignoring the column %s, which counts rows or time",
-                format_names(list(itertools.compress(self._reader.feature_names, is_counter))),
-            )
-            self._feature_indices = indices = np.flatnonzero(~is_counter).tolist()
-            self._site.select_features(indices)
-
-    def _process_runs(self, rows: Sequence[Row]) -> list[Count]:
-        if len(self._legacy_row_digests):
-            rows = self._remove_evicted_rows(rows)
-        counts = []
-        for is_labelled, group in itertools.groupby(rows, lambda row: row.label is not None):
-            if is_labelled:
-                for _, batch in itertools.groupby(group, _has_complete_time):
-                    self._learn_rows(list(batch))
-            else:
-                counts += self._count_rows(list(group))
-        return counts
-
     def _learn_rows(self, rows: Sequence[Row]) -> None:
-        labels = np.array([row.label for row in rows])
-        times = np.array([row.time for row in rows]) if _has_complete_time(rows[0]) else None
+        # A sample's time must be the same in a replay, so its arrival is of no use.
+        times = [row.time.seconds for row in rows if row.time and _has_date_and_time(row)] or None
+        features, labels = np.array([row.features for row in rows]), [row.label for row in rows]
         try:
-            if self._site.add_samples(self._stack_features(rows), labels, times, save=False):
+            if self._site.add_samples(features, np.array(labels), times, save=False):
                 self.has_unsaved_samples = True
         except ValueError as error:
             # The encoder refused a row, and none was added.
@@ -151,18 +116,9 @@ class RowProcessor:
                     self._learn_rows([row])
 
     def _count_rows(self, rows: Sequence[Row]) -> list[Count]:
-        features = self._stack_features(rows)
-        self._save_time_flags()
-        # The rows of a file were measured at an unknown time.
-        arrival_time = math.nan if self._reader.is_file else round(time.time(), 3)
-        times = [arrival_time if row.time is None else row.time for row in rows]
-        recorded_times = np.where([bool(row.time_warning) for row in rows], np.nan, times)
-        for row in rows:
-            if row.time_warning and not self._has_reported_incomplete_time:
-                self._has_reported_incomplete_time = True
-                _logger.warning(
-                    "later labels cannot match rows like row %d: %s", row.number, row.time_warning
-                )
+        features, now = np.array([row.features for row in rows]), round(time.time(), 3)
+        output_times = [self._get_output_time(row, now) for row in rows]
+        recorded_times = np.array([self._get_recorded_time(row) for row in rows])
         results = len(rows) * [(None, None, None, _NO_MODEL_STATUS)]
         if self._site.can_predict:
             estimates = self._site.estimate_counts(features, recorded_times)
@@ -171,26 +127,70 @@ class RowProcessor:
         else:
             self._site.add_unlabelled_rows(features, recorded_times)
         return [
-            Count(
-                row.number,
-                seconds if self._reports_arrival_times else row.time,
-                *result,
-                row.period_time,
-            )
-            for row, seconds, result in zip(rows, times, results, strict=True)
+            Count(row.number, seconds, *result)
+            for row, seconds, result in zip(rows, output_times, results, strict=True)
         ]
 
-    def _save_time_flags(self) -> None:
-        """Later labels need them, so they must be on disk before the rows are."""
-        settings = self._store.settings
-        flags = self._reader.has_naive_times, bool(self._reader.has_local_times)
-        if flags != (settings.has_naive_times, settings.has_local_times):
-            settings.has_naive_times, settings.has_local_times = flags
-            with contextlib.suppress(StateError):
-                self._site.save()
+    def _get_output_time(self, row: Row, now: float) -> float | None:
+        if row.time is None:
+            return (row.arrival_time or now) if self._reports_arrival_times else None
+        if row.time.kind is TimeKind.DATE and self._needs_time_of_day and not self._time_kind:
+            if not self._reader.is_file:
+                return now
+            if self._store.settings.column_check != "none":
+                raise ValueError(
+                    f"row {row.number} has a date, but --every needs a time of day or an uptime; "
+                    "pass its column as --time-column"
+                )
+        return row.time.seconds
 
-    def _stack_features(self, rows: Sequence[Row]) -> NDArray[np.float64]:
-        return np.array([row.features for row in rows])[:, self._feature_indices]
+    def _get_recorded_time(self, row: Row) -> float:
+        """Return the time by which labels match `row`, or NaN and say why they cannot."""
+        reader = self._reader
+        if row.time:
+            seconds, kind, fold_seconds = row.time
+        elif row.arrival_time:
+            seconds, kind, fold_seconds = row.arrival_time, TimeKind.ABSOLUTE, 0
+        elif reader.is_file or reader.has_time_column:
+            # The reader has reported an ambiguous time.
+            return math.nan
+        else:
+            return self._report_uncertain_time(
+                row,
+                "it arrived together with other rows, so its age is unknown. Make the sensor print "
+                "a time, or flush each row",
+            )
+        if self._time_kind is None and kind in (TimeKind.ABSOLUTE, TimeKind.NAIVE):
+            self._set_time_kind(kind)
+        if kind is self._time_kind and not fold_seconds:
+            return seconds
+        name = reader.time_name or ""
+        if kind is TimeKind.RELATIVE:
+            cause = f"{name[:40]!r} is no Unix time, but probably an uptime"
+            if not reader.is_file:
+                cause += (
+                    f". To use the device's clock, pass {format_option('--ignore-column', name)}"
+                )
+        elif kind is TimeKind.DATE:
+            cause = "it has a date, but no time of day. Pass --time-column or --time-format"
+        elif fold_seconds:
+            cause = "its time occurs twice as daylight saving time ends"
+        else:
+            cause = "only some rows' times have an offset. Pass the others' zone as --time-zone"
+        return self._report_uncertain_time(row, cause)
+
+    def _report_uncertain_time(self, row: Row, cause: str) -> float:
+        if cause not in self._reported_causes:
+            self._reported_causes.add(cause)
+            _logger.warning("later labels cannot match rows like row %d: %s", row.number, cause)
+        return math.nan
+
+    def _set_time_kind(self, kind: TimeKind) -> None:
+        """Later labels need it, so it must be on disk before the rows are."""
+        self._time_kind, is_naive = kind, kind is TimeKind.NAIVE
+        if is_naive != self._store.settings.has_naive_times:
+            with contextlib.suppress(StateError):
+                self._site.set_naive_times(is_naive)
 
     def _remove_evicted_rows(self, rows: Sequence[Row]) -> Sequence[Row]:
         """Leave out the rows that version 0.1 learned, unless they may correct a sample."""
@@ -198,8 +198,8 @@ class RowProcessor:
         if not any(is_legacy):
             return rows
         assert self._store.model
-        times = [math.nan if row.time is None else row.time for row in rows]
-        samples = self._store.model.find_samples(self._stack_features(rows), times)
+        times = [math.nan if row.time is None else row.time.seconds for row in rows]
+        samples = self._store.model.find_samples(np.array([row.features for row in rows]), times)
         return [
             row
             for index, row in enumerate(rows)
@@ -207,30 +207,15 @@ class RowProcessor:
         ]
 
     def _is_legacy_row(self, row: Row) -> bool:
-        content = f"{row.label} {row.time} ".encode() + row.features.astype(np.float32).tobytes()
+        content = (
+            f"{row.label} {row.time and row.time.seconds} ".encode()
+            + row.features.astype(np.float32).tobytes()
+        )
         digest = hashlib.blake2b(content, digest_size=8).digest()
         digests = self._legacy_row_digests
         index = np.searchsorted(digests, np.frombuffer(digest, digests.dtype))[0]
         return bool(digests[index : index + 1].tobytes() == digest)
 
 
-def _has_complete_time(row: Row) -> bool:
-    return row.time is not None and not row.time_warning
-
-
-def _find_increasing_features(store: SiteStore) -> NDArray[np.bool_] | None:
-    """Mark the features that increase in the saved data. Returns None if the site has none."""
-    assert store.model
-    assert store.row_history
-    rows = store.model.get_samples()[0]
-    if len(rows) < _EVIDENCE_ROW_COUNT:
-        recorded = []
-        with contextlib.suppress(OSError):
-            first_rows = itertools.islice(store.row_history.list_rows(), _EVIDENCE_ROW_COUNT)
-            recorded = [row for _, row in first_rows]
-        rows = np.array(recorded) if len(recorded) > len(rows) else rows
-    if not len(rows):
-        return np.zeros(rows.shape[1], bool) if store.model.can_predict else None
-    # float32 may not resolve a step of a large counter, such as a Unix time.
-    is_increasing = (rows[1:] > rows[:-1]) | ((rows[1:] == rows[:-1]) & (rows[1:] >= 2**24))
-    return np.asarray(is_increasing.sum(axis=0) >= _MIN_INCREASING_SHARE * (len(rows) - 1))
+def _has_date_and_time(row: Row) -> bool:
+    return row.time is not None and row.time.kind in (TimeKind.ABSOLUTE, TimeKind.NAIVE)

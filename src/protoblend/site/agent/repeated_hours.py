@@ -6,14 +6,10 @@ from datetime import UTC, datetime, tzinfo
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.csv_input.times import compute_fold_seconds
 from protoblend.site.labels import PeriodError
 
 _logger = logging.getLogger("protoblend.site")
-
-
-def compute_fold_seconds(time: datetime) -> float:
-    """Return the time between the two occurrences of `time`. It is negative if there is none."""
-    return time.replace(fold=1).timestamp() - time.replace(fold=0).timestamp()
 
 
 def resolve_repeated_times(

@@ -4,7 +4,6 @@ Invariant: no failure of the cluster, the token or the disk ends the counting. O
 the end of the input is raised then.
 """
 
-import itertools
 import logging
 import os
 import queue
@@ -13,10 +12,10 @@ import threading
 import time
 from collections.abc import Iterator
 
-from protoblend.site.agent.output import CountFormatter
-from protoblend.site.agent.output_writer import OutputWriter
+from protoblend.csv_input.rows import InvalidRow, Row, RowReader
+from protoblend.site.agent.arrivals import TimedFile
+from protoblend.site.agent.count_writer import CountWriter
 from protoblend.site.agent.processor import RowProcessor
-from protoblend.site.agent.rows import InvalidRow, Row, RowReader
 from protoblend.site.errors import ClusterUnavailableError, SiteError, StateError
 from protoblend.site.rounds import log_blend, log_failure
 from protoblend.site.site import Site
@@ -35,29 +34,31 @@ def run_agent(
     site: Site,
     reader: RowReader,
     processor: RowProcessor,
-    formatter: CountFormatter,
-    output: OutputWriter,
+    output: CountWriter,
+    file: TimedFile,
     *,
     wait_for_blend: bool,
 ) -> int:
-    """Process every row, then upload once more. Returns the number of invalid rows."""
+    """Process every row of `file`, then upload once more. Returns the number of invalid rows."""
     handle_sigterm(site, output)
+    output.set_silence_callback(site.set_sensor_silent)
+    batches = _read_batches(reader, file)
     try:
         site.fetch_blend(SYNC_TIMEOUT_SECONDS)
     except SiteError as error:
         log_failure(error)
     site.start()
-    output.write_lines(formatter.header)
-    processor.drop_text_columns()
+    output.write_counts([], has_rows=False)
     next_save_time, is_warming_up = 0.0, False
-    for batch in _read_batches(reader):
+    for batch in batches:
         for row in batch:
             if isinstance(row, InvalidRow) and not row.is_warm_up:
                 _logger.error("skipped %s", row.message)
             elif isinstance(row, InvalidRow) and not is_warming_up:
                 _logger.warning("skipping rows until every feature has a value; %s", row.message)
             is_warming_up = isinstance(row, InvalidRow) and row.is_warm_up
-        counts = processor.process_rows([row for row in batch if isinstance(row, Row)])
+        rows = [row for row in batch if isinstance(row, Row)]
+        counts = processor.process_rows(rows)
         # A count is printed only after the labels before it are on disk.
         if processor.has_unsaved_samples and time.monotonic() >= next_save_time:
             try:
@@ -65,8 +66,8 @@ def run_agent(
                 processor.has_unsaved_samples = False
             except StateError:
                 next_save_time = time.monotonic() + SAVE_RETRY_SECONDS
-        output.write_lines(formatter.format_counts(counts))
-    output.write_lines(formatter.format_open_periods())
+        output.write_counts(counts, has_rows=bool(rows))
+    output.end_input()
     site.stop()
     try:
         _send_last_upload(site, wait_for_blend=wait_for_blend)
@@ -79,7 +80,7 @@ def run_agent(
     return reader.invalid_row_count + processor.invalid_row_count
 
 
-def handle_sigterm(site: Site | None = None, output: OutputWriter | None = None) -> None:
+def handle_sigterm(site: Site | None = None, output: CountWriter | None = None) -> None:
     """On SIGTERM or SIGHUP, save `site`, flush `output` and end the process."""
     signal_numbers, is_saved = list[int](), threading.Event()
 
@@ -124,31 +125,51 @@ def _send_last_upload(site: Site, *, wait_for_blend: bool) -> None:
         log_failure(error)
 
 
-def _read_batches(reader: RowReader) -> Iterator[list[Row | InvalidRow]]:
-    """Yield whatever rows have arrived: large batches from a file, single rows from a sensor."""
+def _read_batches(reader: RowReader, file: TimedFile) -> Iterator[list[Row | InvalidRow]]:
+    """Yield whatever rows have arrived: large batches from a file, single rows from a sensor.
+
+    The reader's error is raised after the rows before it. A pipe is read from this call on.
+    """
     if reader.is_file:
-        rows = iter(reader)
-        yield from iter(lambda: list(itertools.islice(rows, MAX_BATCH_SIZE)), [])
-        return
+        return _read_file_batches(reader)
     items = queue.Queue[Row | InvalidRow | Exception | None](MAX_BATCH_SIZE // 2)
 
     def read_rows() -> None:
         try:
             for row in reader:
+                if isinstance(row, Row) and not reader.has_time_column:
+                    row = row._replace(arrival_time=file.arrival_time)
                 items.put(row)
             items.put(None)
         except Exception as error:
             items.put(error)
 
+    def list_batches() -> Iterator[list[Row | InvalidRow]]:
+        while True:
+            try:
+                first_item = items.get(timeout=_SIGNAL_CHECK_SECONDS)
+            except queue.Empty:
+                continue
+            batch = [first_item, *(items.get() for _ in range(items.qsize()))]
+            yield [item for item in batch if isinstance(item, Row | InvalidRow)]
+            if isinstance(batch[-1], Exception):
+                raise batch[-1]
+            if batch[-1] is None:
+                return
+
     threading.Thread(target=read_rows, daemon=True).start()
-    while True:
-        try:
-            first_item = items.get(timeout=_SIGNAL_CHECK_SECONDS)
-        except queue.Empty:
-            continue
-        batch = [first_item, *(items.get() for _ in range(items.qsize()))]
-        yield [item for item in batch if isinstance(item, Row | InvalidRow)]
-        if isinstance(batch[-1], Exception):
-            raise batch[-1]
-        if batch[-1] is None:
-            return
+    return list_batches()
+
+
+def _read_file_batches(reader: RowReader) -> Iterator[list[Row | InvalidRow]]:
+    batch: list[Row | InvalidRow] = []
+    try:
+        for row in reader:
+            batch.append(row)
+            if len(batch) == MAX_BATCH_SIZE:
+                yield batch
+                batch = []
+    except ValueError:
+        yield batch
+        raise
+    yield batch

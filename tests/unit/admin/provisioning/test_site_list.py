@@ -25,8 +25,8 @@ def test_spreadsheet_forms_give_the_same_sites(tmp_path, content):
 @pytest.mark.parametrize(
     ("content", "message"),
     [
-        (b"", "no site_id column"),
-        (b"name\nbus-1\n", "no site_id column"),
+        (b"", "no header that names the column 'site_id'"),
+        (b"name\nbus-1\n", "no header that names the column 'site_id'"),
         ("site_id\nbus-1\n".encode("utf-16"), "CSV UTF-8"),
         (b"site_id\n\n", "no site under"),
         (b"site_id,hardware\na,x\na,y\n", "line 3: hardware is 'y', but 'x'"),

@@ -2,14 +2,18 @@
 
 import asyncio
 import contextlib
+import json
 import os
+import shlex
+import signal
 import sys
 from asyncio.subprocess import PIPE
+from pathlib import Path
 
 import pytest
 
 from protoblend import create_encoder
-from protoblend.protocol.uploads import MODE_TAG
+from protoblend.protocol.uploads import MODE_TAG, STATUS_TAG
 from tests.support.cluster import run_cli, wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN, lose_upload_response, never_answer
 
@@ -166,10 +170,80 @@ async def test_environment_and_column_options(cluster, tmp_path):
     )
 
 
-async def test_row_time_zone_utc_overrides_a_shifted_unix_time(call_agent, tmp_path):
-    await call_agent("timestamp,date,time,label,a,b\n1799370000,2027-01-08,00:00:00,,1,2\n")
+async def test_rows_without_an_offset_need_their_zone_for_labels_in_utc(call_agent, tmp_path):
+    await call_agent("date,time,label,a,b\n2027-01-08,00:00:00,,1,2\n")
     arguments = "site", "label", "-", "--state", tmp_path / "state", "--row-time-zone", "UTC"
-    result = await asyncio.to_thread(
-        run_cli, *arguments, input="start,end,label\n1799366400,1799366460,4\n"
-    )
+    text = "start,end,label\n1799366400,1799366460,4\n"
+    result = await asyncio.to_thread(run_cli, *arguments[:-2], input=text, expected_status=1)
+    assert "--row-time-zone" in result.stderr
+    result = await asyncio.to_thread(run_cli, *arguments, input=text)
     assert "matched 1 recorded row" in result.stdout
+
+
+async def read_record(process):
+    return json.loads(await asyncio.wait_for(process.stdout.readline(), 60))
+
+
+async def test_silent_sensor_has_the_status_no_data_until_its_next_row(cluster, arguments):
+    def get_statuses():
+        tags = get_latest_upload(cluster).tags if cluster.uploads else {}
+        return {tags.get(MODE_TAG), tags.get(STATUS_TAG)}
+
+    async with start_agent([*arguments, "--format", "jsonl", "--no-data-after", "1"]) as process:
+        # A sensor may be dead before its header.
+        assert (await read_record(process))["status"] == "no_data"
+        process.stdin.write(f"{HEADER}{LABELLED_ROWS},1,-1\n".encode())
+        while (await read_record(process))["count"] != 1:
+            pass
+        record = await read_record(process)
+        assert (record["row"], record["count"], record["status"]) == (None, None, "no_data")
+        await wait_until(lambda: cluster.uploads)
+        cluster.close_round()
+        cluster.schedule_close(1)
+        await wait_until(lambda: get_statuses() == {"no_data"})
+        await process.communicate(b",2,-2\n")
+    assert "no_data" not in get_statuses()
+
+
+async def test_sigterm_writes_the_open_period(arguments):
+    rows = "".join(f"1800000000,{line}\n" for line in LABELLED_ROWS.split())
+    rows += "1800000001,,1,-1\n1800000061,,2,-2\n"
+    async with start_agent([*arguments, "--format", "jsonl", "--every", "60"]) as process:
+        process.stdin.write(f"time,{HEADER}{rows}".encode())
+        assert (await read_record(process))["count"] == 1
+        process.terminate()
+        record = await read_record(process)
+        assert (record["time"], record["count"]) == (1800000060, 2)
+        assert await process.wait() == -signal.SIGTERM
+
+
+async def test_rows_before_a_refused_line_are_learned_and_counted(run_agent):
+    text = HEADER + LABELLED_ROWS + ",1,-1\npeople,x,y\n,2,-2\n"
+    result = await run_agent(text, expected_status=1)
+    assert result.stdout == "row,time,count\n19,,1\n"
+    assert "line 21 may be a header" in result.stderr
+    assert (await run_agent(HEADER + ",2,-2\n")).stdout.endswith("1,,2\n")
+
+
+async def test_service_unit_parses_quoted_options(cluster, arguments, tmp_path):
+    unit = Path(__file__).parents[4].joinpath("deploy/protoblend-site.service").read_text()
+    command = unit.replace("\\\n", " ").partition("ExecStart=")[2].splitlines()[0]
+    for old_text, new_text in [
+        ("$$", "$"),
+        ("/opt/protoblend/bin/protoblend", f"{sys.executable} -m protoblend.cli"),
+        ("/etc/protoblend/ca.pem", cluster.ca_path),
+        ("/etc/protoblend", tmp_path),
+        ("/var/lib/protoblend-site", tmp_path / "state"),
+    ]:
+        command = command.replace(old_text, str(new_text))
+    environment = os.environ | {
+        "PROTOBLEND_SITE_ID": SITE_ID,
+        "PROTOBLEND_URLS": ",".join(cluster.urls),
+        "SENSOR_COMMAND": "printf '%s\\n' time,label,a '08/01/2027 00:01,,5'",
+        "AGENT_OPTIONS": "--time-format '%d/%m/%Y %H:%M' --tag room_type=\"city bus\"",
+    }
+    process = await asyncio.create_subprocess_exec(
+        *shlex.split(command), stdout=PIPE, env=environment
+    )
+    assert (await process.communicate())[0] == b"row,time,count\n1,1799366460,\n"
+    assert get_latest_upload(cluster).tags["room_type"] == "city bus"

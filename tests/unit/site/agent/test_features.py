@@ -3,6 +3,7 @@
 import contextlib
 import io
 import re
+import time
 
 import numpy as np
 import pytest
@@ -13,11 +14,9 @@ from protoblend.errors import ExpectedError
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site.agent import runner
-from protoblend.site.agent.rows import RowReader
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import (
     FEATURE_COUNT,
-    PipeInput,
     draw_features,
     format_rows,
     parse_counts,
@@ -27,6 +26,7 @@ from tests.support.mock_cluster import SITE_ID
 LABELS = np.repeat(np.arange(5), 9).tolist()
 TRAINING_FEATURES = draw_features(LABELS, seed=0)
 TRAINING_TEXT = format_rows(TRAINING_FEATURES, LABELS)
+TIMES = int(time.time()) - 9000 + 10 * np.arange(200)
 COUNTS = [3, 0, 4, 1, 2, 0]
 FEATURES = draw_features(COUNTS, seed=1)
 
@@ -65,7 +65,7 @@ async def test_restart_without_the_option_keeps_the_encoder(cluster, call_agent,
     assert {upload.space for upload in cluster.uploads.values()} == {encoder.space}
 
 
-@pytest.mark.parametrize("name", ["timestamp", "device_id", "unusual_name"])
+@pytest.mark.parametrize("name", ["timestamp", "packet_id", "seq"])
 async def test_counter_decides_no_count(cluster, call_agent, name):
     await call_agent(format_rows(TRAINING_FEATURES, LABELS, **{name: range(100, 145)}))
     assert (
@@ -75,13 +75,33 @@ async def test_counter_decides_no_count(cluster, call_agent, name):
     assert (upload.space, upload.sample_counts) == (create_encoder(FEATURE_COUNT).space, (9,) * 5)
 
 
-@pytest.mark.parametrize("has_encoder", [False, True])
-async def test_text_column_is_no_feature(cluster, call_agent, tmp_path, has_encoder):
-    (encoder := create_encoder(FEATURE_COUNT, seed=has_encoder)).save(tmp_path / "encoder.npz")
-    options = has_encoder * ["--encoder", tmp_path / "encoder.npz"]
-    await call_agent(format_rows(TRAINING_FEATURES, LABELS, weather=["wet"] * 45), *options)
-    assert parse_counts(await call_agent(format_rows(FEATURES, weather=["dry"] * 6))) == COUNTS
-    assert get_latest_upload(cluster).space == encoder.space
+@pytest.mark.parametrize(
+    ("values", "message"),
+    [(45 * [None], "45 invalid rows"), (45 * ["dry"], "45 invalid"), (range(45), "as a counter")],
+    ids=["empty", "text", "counter"],
+)
+@pytest.mark.parametrize("has_blend", [False, True])
+async def test_column_that_is_no_feature_is_refused_until_it_is_ignored(
+    cluster, call_agent, monkeypatch, caplog, values, message, has_blend
+):
+    text = format_rows(TRAINING_FEATURES, LABELS, extra=values)
+    if has_blend:
+        await start_with_blend(cluster, call_agent, monkeypatch, text.splitlines(keepends=True)[0])
+    # A service restarts the agent with the same options.
+    for _ in range(2):
+        await call_agent(
+            text, expected_error=(error := pytest.raises(ExpectedError, match=message))
+        )
+        assert "--ignore-column extra" in caplog.text + str(error.excinfo.value)
+    await call_agent(text, "--ignore-column", "extra")
+    upload = get_latest_upload(cluster)
+    assert (upload.dimension, upload.sample_counts) == (FEATURE_COUNT, (9,) * 5)
+    assert parse_counts(await call_agent(format_rows(FEATURES, extra=values[:6]))) == COUNTS
+
+
+async def test_too_many_features_are_refused(call_agent):
+    header = "label," + ",".join(f"f{index}" for index in range(51_200))
+    await call_agent(header, expected_error="51,200 features; the limit is 16,384")
 
 
 async def test_counts_do_not_depend_on_the_batch_size(call_agent, monkeypatch):
@@ -91,7 +111,7 @@ async def test_counts_do_not_depend_on_the_batch_size(call_agent, monkeypatch):
     text = format_rows(draw_features(counts, seed=2, slope=0.03), labels)
     outputs = []
     for name, split_rows in {"all": lambda rows: [rows], "single": zip}.items():
-        monkeypatch.setattr(runner, "_read_batches", lambda rows, f=split_rows: f(list(rows)))
+        monkeypatch.setattr(runner, "_read_batches", lambda rows, _, f=split_rows: f(list(rows)))
         outputs.append(await call_agent(text, "--details", "--shadow", state=name))
     assert outputs[0] == outputs[1]
     assert len(set(parse_counts(outputs[0]))) > 5
@@ -167,9 +187,9 @@ def read_recorded_rows(directory):
 async def test_first_rows_after_a_restart_drop_no_feature(call_agent, tmp_path, has_labels, values):
     packets = np.random.default_rng(0).integers(20, 25, 45)
     labels = LABELS if has_labels else None
-    await call_agent(format_rows(TRAINING_FEATURES, labels, time=range(45), packets=packets))
+    await call_agent(format_rows(TRAINING_FEATURES, labels, time=TIMES[:45], packets=packets))
     rows = read_recorded_rows(tmp_path / "state")
-    text = format_rows(TRAINING_FEATURES + 0.01, time=range(100, 145), packets=values)
+    text = format_rows(TRAINING_FEATURES + 0.01, time=TIMES[100:145], packets=values)
     await call_agent(text, expected_error=contextlib.suppress(ExpectedError))
     with SiteStore(tmp_path / "state") as store:
         assert "packets" in store.settings.feature_names
@@ -178,25 +198,27 @@ async def test_first_rows_after_a_restart_drop_no_feature(call_agent, tmp_path, 
 
 async def test_counter_is_found_after_a_short_first_run(call_agent, tmp_path):
     await call_agent(format_rows(TRAINING_FEATURES[:9], LABELS[:9], ticks=range(9)))
-    await call_agent(format_rows(TRAINING_FEATURES, LABELS, ticks=range(45)))
+    text = format_rows(TRAINING_FEATURES, LABELS, ticks=range(45))
+    await call_agent(text, expected_error="--ignore-column ticks")
+    await call_agent(text, "--ignore-column", "ticks")
     with SiteStore(tmp_path / "state") as store:
-        assert "ticks" not in store.settings.feature_names
+        assert len(store.model.get_samples()[1]) == len(LABELS)
 
 
 @pytest.mark.parametrize("has_labels", [False, True])
 async def test_dropped_feature_keeps_the_recorded_rows(call_agent, tmp_path, has_labels):
     if has_labels:
         await call_agent(TRAINING_TEXT)
-    await call_agent(format_rows(FEATURES[:2], time=[0, 10]))
-    await call_agent(format_rows(FEATURES[2:4], time=[20, 30]), "--ignore-column", "f3")
-    await call_agent(format_rows(FEATURES[4:], time=[40, 50]), "--ignore-column", "f0")
+    await call_agent(format_rows(FEATURES[:2], time=TIMES[0:2]))
+    await call_agent(format_rows(FEATURES[2:4], time=TIMES[2:4]), "--ignore-column", "f3")
+    await call_agent(format_rows(FEATURES[4:], time=TIMES[4:6]), "--ignore-column", "f0")
     expected = np.delete(FEATURES, [0, 3], axis=1)
     np.testing.assert_allclose(read_recorded_rows(tmp_path / "state"), expected, 1e-4)
 
 
 @pytest.mark.parametrize("options", [["--ignore-column", "f3"], ["--feature-columns", "other"]])
 async def test_failed_start_changes_no_file(call_agent, tmp_path, options):
-    await call_agent(text := format_rows(FEATURES, time=range(6)))
+    await call_agent(text := format_rows(FEATURES, time=TIMES[:6]))
     files = {path: path.read_bytes() for path in (tmp_path / "state").iterdir()}
     text = text.replace("f0", "other" if "other" in options else "f0")
     await call_agent(text, *options, "--proxy", "ftp://invalid", expected_error="proxy")
@@ -204,46 +226,11 @@ async def test_failed_start_changes_no_file(call_agent, tmp_path, options):
 
 
 async def test_rows_with_other_features_are_kept_but_get_no_labels(call_agent, tmp_path):
-    await call_agent(format_rows(FEATURES, time=range(6)))
+    await call_agent(format_rows(FEATURES, time=TIMES[:6]))
     content = (tmp_path / "state/rows.bin").read_bytes()
-    await call_agent(format_rows(FEATURES[:1], time=[9]).replace("f", "csi"))
+    await call_agent(format_rows(FEATURES[:1], time=TIMES[9:10]).replace("f", "csi"))
     assert len(read_recorded_rows(tmp_path / "state")) == 1
     assert (tmp_path / "state/rows.bin.replaced-1").read_bytes() == content
-
-
-@pytest.mark.parametrize("first_label", [0, None])
-@pytest.mark.parametrize("cells", [["5", "dry"], ["5", "6", "dry"], ["5", ""]])
-async def test_first_rows_of_a_pipe_give_the_features_of_a_file(
-    call_agent, tmp_path, monkeypatch, cells, first_label
-):
-    labels = np.tile(np.arange(4), 15)
-    column = cells + cells[-1:] * (len(labels) - len(cells))
-    known_labels = [first_label, *labels[1:40], *20 * [None]]
-    text = format_rows(draw_features(labels, 0), known_labels, weather=column)
-    expected = await call_agent(text, state="file")
-    monkeypatch.setattr("protoblend.runtime.csv_records.open_csv", lambda _: PipeInput(text))
-    assert await call_agent(text) == expected
-    with SiteStore(tmp_path / "state") as store, SiteStore(tmp_path / "file") as file_store:
-        assert store.settings.feature_names == file_store.settings.feature_names
-        assert np.array_equal(store.model.get_samples()[0], file_store.model.get_samples()[0])
-
-
-@pytest.mark.parametrize("cell", ["ERR", ""])
-def test_garbled_second_row_of_a_pipe_removes_no_feature(cell):
-    reader = RowReader(PipeInput(f"label,a,b\n,1,2\n,1,{cell}\n,3,4\n"), reads_ahead=False)
-    reader.drop_text_columns(may_revise=True)
-    _, invalid, last = reader
-    assert "line 3: b is" in invalid.message
-    assert last.features.tolist() == [3, 4]
-
-
-@pytest.mark.parametrize("error_count", [3, 31])
-def test_errors_after_the_first_row_of_a_pipe_remove_no_feature(error_count):
-    text = "label,a,b\n,1,2\n" + error_count * ",1,ERR\n" + 3 * ",3,4\n"
-    reader = RowReader(PipeInput(text), reads_ahead=False)
-    reader.drop_text_columns(may_revise=True)
-    assert list(reader)[-1].features.tolist() == [3, 4]
-    assert reader.invalid_row_count == error_count
 
 
 async def test_listed_columns_may_be_renumbered(call_agent):
@@ -279,26 +266,6 @@ async def start_with_blend(cluster, call_agent, monkeypatch, header):
     await call_agent(header)
     cluster.close_round()
     await call_agent(header)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=(AssertionError, ExpectedError),
-    reason="early_restart_keeps_empty_column: a blend counts as proof that columns were checked",
-)
-@pytest.mark.parametrize(
-    "values", [45 * [None], 45 * ["dry"], range(45)], ids=["empty", "text", "counter"]
-)
-async def test_restart_with_a_blend_and_no_row_still_drops_a_column(
-    cluster, call_agent, monkeypatch, tmp_path, values
-):
-    text = format_rows(TRAINING_FEATURES, LABELS, extra=values)
-    await start_with_blend(cluster, call_agent, monkeypatch, text.splitlines(keepends=True)[0])
-    with SiteStore(tmp_path / "state") as store:
-        assert store.model.can_predict
-    await call_agent(text)
-    assert get_latest_upload(cluster).dimension == FEATURE_COUNT
-    assert parse_counts(await call_agent(format_rows(FEATURES))) == COUNTS
 
 
 @pytest.mark.parametrize("has_counted", [False, True])

@@ -1,17 +1,30 @@
 import io
-from datetime import timedelta, timezone
+from datetime import time, timedelta, timezone
 
 import pytest
 
-from protoblend.site.agent.columns import ColumnOptions
+from protoblend.csv_input.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
+from protoblend.site.agent.label_table import LabelOptions
 
 START = 1799402400
 
 
-def read_labels(text):
-    zone = timezone(timedelta(hours=1))
-    return read_label_file(io.StringIO(text), ColumnOptions(), 900, zone).labels
+def read_labels(text, columns=None, **options):
+    columns = ColumnOptions(time_zone=timezone(timedelta(hours=1)), **columns or {})
+    return read_label_file(io.StringIO(text), columns, LabelOptions(**options))
+
+
+def format_lines(header, *rows, step_seconds=300):
+    """Start each row with a time."""
+    lines = (f"{START + step_seconds * index},{row}\n" for index, row in enumerate(rows))
+    return f"{header}\n" + "".join(lines)
+
+
+def list_labels(labels):
+    """Return (start, end, label) of each labelled period, in seconds since `START`."""
+    pairs = zip(labels.periods, labels.labels, strict=True)
+    return [(start - START, end - START, label) for (start, end), label in pairs if label >= 0]
 
 
 @pytest.mark.parametrize(
@@ -20,10 +33,14 @@ def read_labels(text):
         f"time,label\n{START},3\n{START + 300},0\n",
         "Door 2\n\nLabel;Timestamp;Note\n0;08.01.2027 11:05;\n# a note\n3,0;08.01.2027 11:00;x\n",
         f"room,start,end,label\n#4,{START},{START + 300},3\n#4,{START + 300},{START + 600},0\n",
-        'Date,From,To,Label,By\n2027-01-08,11:00,11:05,3,"A\nB"\n2027-01-08,11:05,11:10,0,\n',
+        'Date,From,To,Label,Remark\n2027-01-08,11:00,11:05,3,"A\nB"\n2027-01-08,11:05,11:10,0,\n',
         "date,time,label\n2027/01/08,11:00 AM,3\ndate,time,label\n2027/01/08,10:05Z,0\n",
         "Start date,Start time,End date,End time,label\n"
         "2027-01-08,11:00,2027-01-08,11:05,3\n2027-01-08,11:05,2027-01-08,11:10,0\n",
+        f"end_time,label\n{START + 300},3\n{START + 600},0\n",
+        "Date,Interval End,label\n2027-01-08,11:05,3\n2027-01-08,11:10,0\n",
+        "service_date,time,label\n20270107,35:00:00,3\n20270107,35:05:00,0\n",
+        f"id,vehicle,time,in,out,label\n1,17,{START},3,0,3\n2,17,{START + 300},0,3,0\n",
     ],
 )
 def test_spellings_of_one_file_give_the_same_periods(text):
@@ -35,22 +52,27 @@ def test_spellings_of_one_file_give_the_same_periods(text):
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        ("time,count\n1,2\n", "no label column .* pass --label-column"),
+        ("time,count\n1,2\n", "names the column 'label'.* occupancy, pass --label-column"),
         ("when,label\n1,2\n", "pass --time-column"),
         ("time,label\n", "no row"),
-        ("date,time,label\n2027-01-08,0900,1\n,0905,4\n", "line 3: its time lacks the date"),
-        ("time,label\n2027-01-08 09:00,1\n2027-01-08,4\n", "line 3: its time lacks the date"),
-        ("time,label\n1,2\n2\n", "line 3: 1 columns"),
-        ("time,label\n1,-1\n", "line 2: label is '-1'"),
+        ("date,time,label\n2027-01-08,09:00,1\n,09:05,4\n", "line 3: time is '09:05'"),
+        ("time,label\n2027-01-08 09:00,1\n2027-01-08,4\n", "line 3: 'time' has no time of day"),
+        (f"time,label\n{START},2\n2\n", "line 3: 1 columns"),
+        (f"time,label\n{START},-1\n", "no line has a valid count; line 2: the count is -1"),
         ("time,label\n01/02/2027 10:00,1\n", "line 2: .* pass --time-format"),
         ("time,label\n1,2\n".encode("utf-16").decode(errors="replace"), "CSV UTF-8"),
-        ("site,time,label\na,1,2\nb,2,3\n", "line 3: site is 'b', but 'a'"),
-        ("start,end,label\n0,90000,2\n", "line 2: the period is longer than 24 hours"),
-        ("start,end,label\n0,90,2\n60,120,3\n", "line 3: its period overlaps"),
+        (f"start,end,label\n{START},{START + 90000},2\n", "line 2: .* longer than 24 hours"),
         (
-            "time,label\n" + "".join(f"{60 * n + 86400 * (n == 5)},1\n" for n in range(12)),
-            "line 7: 1970-01-02T00:05:00 UTC is far from",
+            f"start,end,label\n{START},{START + 90},2\n{START + 60},{START + 120},3\n",
+            "line 3: its period overlaps",
         ),
+        (
+            "time,label\n" + "".join(f"{START + 60 * n + 86400 * (n == 5)},1\n" for n in range(12)),
+            "line 7: 2027-01-09T10:05:00 UTC is far from",
+        ),
+        (format_lines("stop_time,label", 1, 2), "--time-marks event or --time-marks end"),
+        (format_lines("time,direction,label", "in,1"), "--in-column direction=in"),
+        (format_lines("time,label,left", "1,11:30"), "another time"),
     ],
 )
 def test_invalid_file_names_the_cause(text, message):
@@ -61,3 +83,95 @@ def test_invalid_file_names_the_cause(text, message):
 def test_midnight_may_be_written_as_a_date():
     text = "time,label\n2027-01-07 22:00,1\n2027-01-07 23:00,2\n2027-01-08{},0\n"
     assert read_labels(text.format("")) == read_labels(text.format(" 00:00"))
+
+
+@pytest.mark.parametrize("name", ["room", "vehicle_id", "Room Name", "area", "Raum", "id", "line"])
+def test_file_of_several_rooms_is_refused_until_one_is_selected(name):
+    text = format_lines(f"time,{name},label", "A,1", "B,unavailable", "A,3", "B,12")
+    with pytest.raises(ValueError, match=f"line [34]: {name.lower()} is .* --where"):
+        read_labels(text)
+    labels = read_labels(text, {"filters": [(name, "A")]})
+    assert list_labels(labels) == [(0, 600, 1), (600, 1200, 3)]
+
+
+@pytest.mark.parametrize("cell", ["21", "-1", "2.5", "unavailable", "#REF!"])
+def test_invalid_count_labels_nothing_and_spares_the_other_lines(cell, caplog):
+    labels = read_labels(format_lines("time,label", 3, cell, 5))
+    assert list_labels(labels) == [(0, 300, 3), (600, 900, 5)]
+    assert "line 3: " in caplog.text
+    assert cell in caplog.text
+
+
+def test_interval_that_is_stamped_with_its_end_covers_no_absent_line():
+    text = "time,label\n" + "".join(f"{START + 300 * n},{n}\n" for n in (1, 2, 3, 6))
+    expected = [(0, 300, 1), (300, 600, 2), (600, 900, 3), (1500, 1800, 6)]
+    assert list_labels(read_labels(text, time_marks="end")) == expected
+    assert list_labels(read_labels(text.replace("time", "until"), {"time": "until"})) == expected
+
+
+@pytest.mark.parametrize("end", ["24:00", "00:00", "24:00:00"])
+def test_last_interval_of_a_day_ends_at_midnight(end):
+    labels = read_labels(f"date,start,end,label\n2027-01-08,23:45,{end},2\n")
+    assert list_labels(labels) == [(45900, 46800, 2)]
+
+
+@pytest.mark.parametrize("name", ["in", "Entries", "boardings", "count_in"])
+def test_entries_are_no_occupancy(name):
+    with pytest.raises(ValueError, match="counts passages, not occupancy"):
+        read_labels(format_lines(f"time,{name},out", "1,0"), {"label": name})
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    ("header", "cells", "options"),
+    [
+        ("in,out", ["2,0", "0,1", "4,0"], {}),
+        ("in,out", ["2,", ",1", "4,"], {}),
+        ("in,out", ["2,0", "2,1", "6,1"], {"is_cumulative": True}),
+        ("in,out", ["9,7", "9,8", "4,0"], {"is_cumulative": True}),
+        ("in,out", ["0,1", "0,1", "4,0"], {"initial_count": 3}),
+        ("way,count", ["In,2", "out,1", "in,4"], {"in_column": "way=in", "out_column": "way=out"}),
+    ],
+)
+def test_entries_and_exits_are_summed(header, cells, options, step):
+    lines = [f"{START + n},{cell}\n" for n, cell in zip([0, 70, 100], cells, strict=True)]
+    options = {"in_column": "in", "out_column": "out"} | options
+    labels = read_labels(f"time,{header}\n" + "".join(lines[::step]), **options)
+    assert list_labels(labels) == [(0, 70, 2), (70, 100, 1), (100, 150, 5)]
+
+
+def test_events_with_one_time_count_together():
+    text = f"time,way\n{START},out\n{START},in\n{START},in\n{START + 9},out\n"
+    labels = read_labels(text, in_column="way=in", out_column="way=out")
+    assert list_labels(labels) == [(0, 9, 1), (9, 18, 0)]
+
+
+def test_interval_totals_label_only_the_times_whose_count_is_known():
+    text, options = (
+        format_lines("time,in,out", "3,0", "0,0", "0,2", "0,0"),
+        {"in_column": "in", "out_column": "out"},
+    )
+    with pytest.raises(ValueError, match=r"300 s apart.* --time-marks start or --time-marks end"):
+        read_labels(text, **options)
+    expected = [(240, 300, 3), (300, 600, 3), (840, 900, 1), (900, 1200, 1)]
+    assert list_labels(read_labels(text, time_marks="start", **options)) == expected
+    shifted = [(start - 300, end - 300, label) for start, end, label in expected]
+    assert list_labels(read_labels(text.replace("time", "end"), **options)) == shifted
+
+
+@pytest.mark.parametrize("cells", ["0,3", "NA,0", "unavailable,0", "-1,0"])
+def test_wrong_balance_labels_nothing_until_the_daily_reset(cells, caplog):
+    text = format_lines("time,in,out", "2,0", cells, "4,0", "1,0", "20,0", "0,5")
+    options = {"in_column": "in", "out_column": "out", "time_marks": "event"}
+    assert list_labels(read_labels(text, **options)) == [(0, 300, 2)]
+    assert "line 3: " in caplog.text
+    labels = read_labels(text, daily_reset=time(11, 12), **options)
+    assert list_labels(labels) == [(0, 300, 2), (900, 1200, 1), (1500, 1800, 16)]
+
+
+def test_running_totals_are_refused_until_they_are_declared():
+    text = format_lines("time,in,out", *(f"{n + 1},{n // 2}" for n in range(8)))
+    options = {"in_column": "in", "out_column": "out", "time_marks": "event"}
+    with pytest.raises(ValueError, match="pass --cumulative"):
+        read_labels(text, **options)
+    assert read_labels(text, is_cumulative=True, **options).labels == [1, 2, 2, 3, 3, 4, 4, 5]

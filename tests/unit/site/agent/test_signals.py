@@ -16,7 +16,7 @@ def test_a_signal_that_misses_the_wait_for_input_is_handled():
     is_handled, results = threading.Event(), []
 
     class IdleReader:
-        is_file = False
+        is_file = has_time_column = False
 
         def __iter__(self):
             # Let the main thread block. A signal for this thread does not interrupt it.
@@ -27,7 +27,7 @@ def test_a_signal_that_misses_the_wait_for_input_is_handled():
 
     previous_handler = signal.signal(signal.SIGUSR1, lambda *arguments: is_handled.set())
     try:
-        list(runner._read_batches(IdleReader()))
+        list(runner._read_batches(IdleReader(), None))
     finally:
         signal.signal(signal.SIGUSR1, previous_handler)
     assert results == [True]

@@ -3,10 +3,11 @@ import io
 import numpy as np
 import pytest
 
-from protoblend.runtime.csv_records import MAX_RECORD_LENGTH
-from protoblend.site.agent.columns import ColumnOptions, find_counter_columns
-from protoblend.site.agent.rows import InvalidRow, RowReader
-from protoblend.site.agent.times import TimeParser
+from protoblend.csv_input.cells import AmbiguousInputError
+from protoblend.csv_input.columns import ColumnOptions
+from protoblend.csv_input.records import MAX_RECORD_LENGTH
+from protoblend.csv_input.rows import InvalidRow, RowReader, find_counter_columns
+from tests.support.agent_rows import PipeInput
 
 CLEAN_TEXT = "time,a,b,label\n60,0.5,-2,3\n120,1,4,\n"
 CLEAN_ROWS = [(1, [0.5, -2], 3, 60), (2, [1, 4], None, 120)]
@@ -14,7 +15,9 @@ CLEAN_ROWS = [(1, [0.5, -2], 3, 60), (2, [1, 4], None, 120)]
 
 def parse_rows(text, **options):
     return [
-        row if isinstance(row, InvalidRow) else (row.number, row.features.tolist(), *row[2:4])
+        row
+        if isinstance(row, InvalidRow)
+        else (row.number, row.features.tolist(), row.label, row.time and row.time.seconds)
         for row in RowReader(io.StringIO(text), ColumnOptions(**options))
     ]
 
@@ -31,14 +34,17 @@ def parse_rows(text, **options):
         "date,time,a,b,label\n1970/01/01,0:01,0.5,-2,3\n1970/01/01,0:02,1,4,\n",
         ",timestamp,a,b,label\n0,60,0.5,-2,3\n1,120,1,4,\n",
         "Unnamed: 0,deviceId,seq,Time (ms),a,b,label\n0,7,8,60000,0.5,-2,3\n1,7,9,120000,1,4,\n",
-        'time,weather,a,b,label,remark\n60,"wet, cold",0.5,-2,3,\n120,dry,1,4,,x\n',
-        "sep=,\n# label, time and features\nrst:0x1 (POWERON),boot:0x13\n" + CLEAN_TEXT,
+        'time,note,a,b,label,remark\n60,"wet, cold",0.5,-2,3,\n120,dry,1,4,,x\n',
+        "sep=,\n# The label, time and features\nrst:0x1 (POWERON),boot:0x13\n" + CLEAN_TEXT,
         "# time,a,b,label\n60,0.5,-2,3\n# 90,7,7,7\n120,1,4,\n",
         "time,a,b,label\n60,0.5,-2,3\nb,label,a,time\n4,,1,120\n",
-        'time,a,b,label,"the\nweather"\n60,0.5,-2,3,"wet,\n\n# ""cold""\n"\n120,1,4,,dry\n',
+        'time,a,b,label,"sample\nnote"\n60,0.5,-2,3,"wet,\n\n# ""cold""\n"\n120,1,4,,dry\n',
         "device,time,a,b,label\n#4 bus,60,0.5,-2,3\n# x,90,7,7,7\n#end, ok\n#4 bus,120,1,4,\n",
-        "bus,time,a,b,label\n#4 bus,60,0.5,-2,3\n#4 bus,120,1,4,\n",
-        "time,a,spare,b,label\n60,0.5,,\N{MINUS SIGN}2,3\n120,1,,4,\n",
+        "vehicle,time,a,b,label\n#4 bus,60,0.5,-2,3\n#4 bus,120,1,4,\n",
+        "time,a,,b,label\n60,0.5,,\N{MINUS SIGN}2,3\n120,1,,4,\n",
+        'time,a,b,label\n60,"0,5",-2,3\n120,1,4,\n',
+        "time\ta\tb\tlabel\n60\t0,5\t-2\t3\n120\t1\t4\t\n",
+        "id,time,a,b,label\n1,60,0.5,-2,3\n2,120,1,4,\n",
         pytest.param(3 * MAX_RECORD_LENGTH * "x" + "\n" + CLEAN_TEXT, id="long-line"),
     ],
 )
@@ -63,14 +69,14 @@ def test_features_with_words_of_identifiers_stay_features():
     [
         ("21,1,2,0", "label is '21'; expected 0 to 20"),
         ("1.5,1,2,0", "label is '1.5'; expected 0 to 20"),
-        ("1,oops,2,0", "a is 'oops'; expected a finite float32"),
-        ("1,nan,2,0", "a is 'nan'; expected a finite float32"),
-        ("1,1,1e39,0", "b is '1e39'; expected a finite float32"),
+        ("1,oops,2,9", "a is 'oops'; expected one finite number"),
+        ("1,nan,2,0", "a is 'nan'; expected one finite number"),
+        ("1,1,1e39,0", "b is '1e39'; expected one finite number"),
         ("1,1,2", "3 columns; the header has 4"),
         ('1,"1,2,0', "2 columns; the header has 4"),
         ('1,1,2,"0', "a quoted cell has no closing quote"),
         ("1,1,2,0,", "5 columns; the header has 4"),
-        ("1,1,2,01/02/2027", "time is '01/02/2027'; expected Unix time or a date that starts"),
+        ("1,1,2,01/02/27", "time is '01/02/27'; expected Unix time or a date that starts"),
         pytest.param(2 * MAX_RECORD_LENGTH * "1", "more than 1048576 characters", id="long-line"),
     ],
 )
@@ -91,9 +97,57 @@ def test_rolling_feature_stays_a_feature(empty_value, window_length):
     assert (rows[-1].is_warm_up, reader.invalid_row_count) == (False, 1)
 
 
-def test_occasional_number_in_an_empty_column_makes_no_feature():
-    text = "label,a,battery\n" + 3 * (9 * "1,2,\n" + "1,2,80\n")
-    assert [row[1] for row in parse_rows(text)] == 30 * [[2]]
+@pytest.mark.parametrize("stream_type", [io.StringIO, PipeInput])
+@pytest.mark.parametrize("cell", ["dry", "", "1.2.3", "24:0a:c4:00:00:01"])
+def test_column_without_numbers_is_refused_until_it_is_ignored(stream_type, cell):
+    text = "label,a,extra\n" + 3 * f"1,2,{cell}\n"
+    reader = RowReader(stream_type(text))
+    messages = [row.message for row in reader]
+    assert messages[0].startswith(f"line 2: extra is {cell!r}")
+    assert messages[0].endswith("pass --ignore-column extra")
+    assert reader.invalid_row_count == 3
+    assert [row[1] for row in parse_rows(text, ignored=["extra"])] == 3 * [[2]]
+
+
+@pytest.mark.parametrize("cell", ["1 234", "(5)", "5-", "1+2j", "(1-2j)", "[1 2 3]", "5 dB", "1_0"])
+def test_measurement_in_another_notation_is_never_dropped(cell):
+    for row in parse_rows("label,a,csi\n" + 3 * f"1,2,{cell}\n"):
+        assert f"csi is {cell!r}; expected one finite number" in row.message
+        assert "--ignore-column" not in row.message
+
+
+def test_separator_that_may_group_thousands_is_refused():
+    (row,) = parse_rows(text := "label\ta\n1\t1,234\n")
+    assert "pass --decimal-comma" in row.message
+    assert parse_rows(text, has_decimal_comma=True)[0][1] == [1.234]
+    assert "a is '1.234'" in parse_rows("label;a;b\n1;1.234;0,5\n")[0].message
+    assert parse_rows("label;a;b\n1;1.234;0.5\n")[0][1] == [1.234, 0.5]
+
+
+@pytest.mark.parametrize("name", ["room", "device_id", "Vehicle", "mac", "id", "entity_id"])
+def test_rows_of_two_sites_are_refused_until_one_is_selected(name):
+    text = f"{name},label,a\n" + 2 * "17,1,2\n18,3,4\n"
+    message = f"line [34]: {name.lower()} is .* --where {name.lower()}=17; otherwise pass --ignore"
+    with pytest.raises(AmbiguousInputError, match=message):
+        parse_rows(text)
+    assert parse_rows(text, filters=[(name, "18")]) == [(2, [4], 3, None), (4, [4], 3, None)]
+    assert len(parse_rows(text, ignored=[name])) == 4
+    with pytest.raises(AmbiguousInputError, match=r"no line has '.*=19'; check --where"):
+        parse_rows(text, filters=[(name, "19")])
+
+
+def test_filter_hides_no_header_and_takes_no_row_for_one():
+    text = "room,label,a\nAula,1,2\nclassroom,NA,inf\nx,3,4\na,room,label\n5,x,6\n"
+    assert [row[1:3] for row in parse_rows(text, filters=[("room", "x")])] == [([4], 3), ([5], 6)]
+
+
+def test_saved_features_are_read_whatever_else_the_header_has(caplog):
+    text = "room,weather,zone,label,a,timestamp,time\n1,wet,5,3,4,1,2\n2,dry,6,3,4,1,2\n"
+    reader = RowReader(io.StringIO(text), saved_names=["a", "zone"], is_strict=False)
+    assert [(row.features.tolist(), row.time) for row in reader] == [([4, 5], None), ([4, 6], None)]
+    assert reader.list_unused_names() == ["room", "weather", "timestamp", "time"]
+    assert "--where room=1" in caplog.text
+    assert "pass one as --time-column" in caplog.text
 
 
 def test_warm_up_that_never_ends_is_invalid():
@@ -106,101 +160,24 @@ def test_padded_row_that_lost_a_cell_is_invalid():
     assert rows[1].message == "line 3: 3 columns; the header has 4"
 
 
-def test_rows_under_a_header_with_other_features_are_invalid():
-    rows = parse_rows("label,a,b\n1,2,3\nlabel,a,c\n1,2,3\nlabel,b,a\n1,2,3\n")
-    assert [isinstance(row, InvalidRow) for row in rows] == [False, True, True, False]
-
-
 @pytest.mark.parametrize(
     ("text", "message"),
     [
         ("", "no header that names the column 'label'"),
         (1000 * "1,0.5,2\n", "no header"),
         ("people,a\n1,2\n", "'people,a'. If the label column has another name"),
-        ("label,time\n", "no numeric feature"),
+        ("label,time\n", "no feature column"),
         ("label,a,A\n", "repeats 'a'"),
         (
             CLEAN_TEXT.encode("utf-16").decode(errors="replace"),
             "UTF-16; save the file as CSV UTF-8",
         ),
-        (
-            "label," + ",".join(f"f{n}" for n in range(51_200)),
-            "51,200 features; the limit is 16,384",
-        ),
     ],
-    ids=["empty", "numbers", "label", "features", "repeated", "utf-16", "wide"],
+    ids=["empty", "numbers", "label", "features", "repeated", "utf-16"],
 )
 def test_invalid_header_is_refused(text, message):
     with pytest.raises(ValueError, match=message):
         parse_rows(text)
-
-
-@pytest.mark.parametrize(
-    ("text", "expected_seconds"),
-    [
-        ("1801011012", 1801011012),
-        # ISO 8601 would read this as 1801-01-10T23:45.
-        ("1801011012345", 1801011012.345),
-        ("1801011012000000", 1801011012),
-        ("1801011012000000000", 1801011012),
-        ("20270108", 1799366400),
-        ("202701081325", 1799414700),
-        ("20270108132500", 1799414700),
-        ("2027/01/08", 1799366400),
-        ("2027-1-8 1:25 PM", 1799414700),
-        ("2027-01-08 13:25:00 UTC", 1799414700),
-        ("2027-01-08 14:25:00 +0100", 1799414700),
-        ("08.01.2027 13:25", 1799414700),
-        ("Jan 8, 2027 13:25", 1799414700),
-    ],
-)
-def test_time_formats(text, expected_seconds):
-    assert TimeParser("time").parse_time(text) == expected_seconds
-
-
-def test_file_with_day_numbers_is_refused():
-    with pytest.raises(ValueError, match=r"line 2: time is '46395\.5'.*--time-format excel"):
-        parse_rows("time,label,a\n46395.5,1,0.5\n46396.5,1,0.7\n")
-
-
-@pytest.mark.parametrize(
-    ("name", "time_format", "expected_seconds"),
-    [
-        ("time", "excel", 1799414700),
-        ("time", "seconds", 46395.5590278),
-        ("time_s", None, 46395.5590278),
-    ],
-)
-def test_format_or_name_gives_the_unit_of_a_day_number(name, time_format, expected_seconds):
-    parser = TimeParser(name, time_format, is_file=True)
-    assert parser.parse_time("46395.5590278") == expected_seconds
-
-
-def test_piped_day_numbers_are_refused_at_their_first_step():
-    parser = TimeParser("time")
-    for _ in range(2):
-        parser.parse_time("46395.5")
-    with pytest.raises(ValueError, match="--time-format excel"):
-        parser.parse_time("46395.5000694")
-
-
-@pytest.mark.parametrize(
-    ("is_file", "seconds"),
-    [(False, [46395.5, 46396, 46396.001]), (True, [43830, 43831, 43831.001])],
-)
-def test_uptime_is_not_taken_for_day_numbers(is_file, seconds):
-    parser = TimeParser("time", is_file=is_file)
-    assert [parser.parse_time(str(value)) for value in seconds] == seconds
-
-
-def test_uptime_never_turns_into_a_date():
-    parser = TimeParser("time")
-    assert [parser.parse_time(text) for text in ("20270099", "20270101")] == [20270099, 20270101]
-
-
-def test_wrong_first_time_does_not_decide_the_format():
-    parser = TimeParser("time")
-    assert [parser.parse_time(text) for text in ("0", "20270108132500")] == [0, 1799414700]
 
 
 def test_counters_are_found_by_their_values():

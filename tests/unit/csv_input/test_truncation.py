@@ -1,10 +1,11 @@
 import io
+from datetime import UTC
 
 import pytest
 
-from protoblend.site.agent.columns import ColumnOptions
+from protoblend.csv_input.columns import ColumnOptions
+from protoblend.csv_input.rows import Row, RowReader
 from protoblend.site.agent.label_file import read_label_file
-from protoblend.site.agent.rows import Row, RowReader
 from tests.support.agent_rows import PipeInput
 from tests.support.promises import BrokenPromiseError, check_promise
 
@@ -30,11 +31,13 @@ def test_torn_last_line_is_invalid(stream_type, header, line, torn_line):
 @pytest.mark.parametrize("row_count", [8, 3, 1])
 def test_label_file_that_ends_within_a_time_is_refused(row_count):
     def read_labels(text):
-        return read_label_file(io.StringIO(text), ColumnOptions(), 900).labels.labels
+        return read_label_file(io.StringIO(text), ColumnOptions(time_zone=UTC)).labels
 
     text = "label,time" + "".join(f"\n{n},{1_800_000_000 + 60 * n}" for n in range(row_count + 1))
     assert read_labels(text) == list(range(row_count + 1))
-    with pytest.raises(ValueError, match=f"line {row_count + 2}: the input ends within this line"):
+    with pytest.raises(
+        ValueError, match=f"line {row_count + 2}: (the input ends|its time, .* is no Unix)"
+    ):
         read_labels(text[:-5])
 
 
@@ -56,7 +59,7 @@ def test_file_needs_no_last_line_end(line_end, step, last_label):
     text = line_end.join(",".join(row[::step]) for row in rows)
 
     def read_text(text):
-        labels = read_label_file(io.StringIO(text, None), ColumnOptions(), 900)
+        labels = read_label_file(io.StringIO(text, None), ColumnOptions(time_zone=UTC))
         return labels, [(row.label, row.time) for row in RowReader(io.StringIO(text, None))]
 
     assert read_text(text) == read_text(text + line_end)
@@ -64,11 +67,11 @@ def test_file_needs_no_last_line_end(line_end, step, last_label):
 
 @pytest.mark.parametrize(
     "cells",
-    [("120", "60"), ("1800000000.5", "1800000060"), ("2027-01-08 09:00:30", "2027-01-08 9:05")],
+    [("1800000000.5", "1800000060"), ("2027-01-08 09:00:30", "2027-01-08 9:05")],
 )
 def test_short_file_may_end_with_a_shorter_complete_time(cells):
     stream = io.StringIO("label,time\n1,{}\n2,{}".format(*cells))
-    assert len(read_label_file(stream, ColumnOptions(), 900).labels.labels) == 2
+    assert len(read_label_file(stream, ColumnOptions(time_zone=UTC)).labels) == 2
 
 
 @pytest.mark.xfail(

@@ -1,0 +1,280 @@
+"""Reads the lines of a label file: their times, and their counts or passages."""
+
+import math
+import re
+from datetime import time as ClockTime
+from typing import Literal, NamedTuple, TextIO
+
+from protoblend.csv_input import names
+from protoblend.csv_input.cells import (
+    AmbiguousInputError,
+    format_cell,
+    is_missing,
+    normalize_text,
+    parse_number,
+)
+from protoblend.csv_input.columns import ColumnOptions, ColumnPool, SourceChecker
+from protoblend.csv_input.records import Record
+from protoblend.csv_input.table import Table
+from protoblend.csv_input.times import Time, TimeParser
+from protoblend.csv_input.truncation import TruncationDetector
+
+_START_WORDS = names.create_word_set("start starting from begin")
+_END_WORDS = names.create_word_set("end ending until to stop")
+_INTERVAL_WORDS = names.create_word_set("interval period")
+# Beside a time column, these may name a bus's stops.
+_STOP_WORDS = names.create_word_set("stop from to")
+_ENTRY_WORDS = names.create_word_set("in ins entry entries enter entered boardings ingress")
+_EXIT_WORDS = names.create_word_set("out outs exit exits exited leave alightings egress")
+_PASSAGE_WORDS = _ENTRY_WORDS | _EXIT_WORDS | {"footfall", "passages"}
+_AMOUNT_WORDS = names.create_word_set("count amount people persons passengers pax")
+_TIME_VALUE = re.compile(r"\d\d?:\d\d(?!:\w\w:)|1\d{9}(\d{3})*(\.\d*)?$|\d+[-/.]\w+[-/.]\d+[ T]")
+_PASSAGE_ADVICE = "for entries and exits, pass --in-column and --out-column"
+
+
+class LabelOptions(NamedTuple):
+    """What the user has declared about a label file, beyond `ColumnOptions`."""
+
+    end_column: str | None = None
+    # What a single time column marks. Default: what its name says, or else an event.
+    time_marks: Literal["event", "start", "end"] | None = None
+    # Each is NAME for a column of numbers, or NAME=VALUE for the lines of that direction.
+    in_column: str | None = None
+    out_column: str | None = None
+    # With NAME=VALUE: the number of people of each line. Default: `count` or similar, or else 1.
+    amount_column: str | None = None
+    # Whether the numbers of entries and exits are running totals.
+    is_cumulative: bool = False
+    # The people in the room before the first line.
+    initial_count: int = 0
+    # The time of day at which the room is empty.
+    daily_reset: ClockTime | None = None
+
+
+class LabelLine(NamedTuple):
+    line_number: int
+    # One time, or a start and an end.
+    times: list[Time]
+    # The occupancy, or the entries and the exits. NaN if absent or no number.
+    counts: list[float]
+    # Describes a cell of `counts` that is neither a number nor absent, or is empty.
+    count_error: str
+
+
+class LabelTable(Table[LabelLine]):
+    """A column without a role must keep one value, which is neither a time nor a direction."""
+
+    def __init__(self, stream: TextIO, options: ColumnOptions, label_options: LabelOptions) -> None:
+        self._label_options, self._sources = label_options, SourceChecker()
+        # (column, value) of the entries and of the exits. The value is empty for numbers.
+        self._passages = [
+            (name, normalize_text(value).casefold())
+            for column in (label_options.in_column, label_options.out_column)
+            for name, _, value in [(column or "").partition("=")]
+            if column
+        ]
+        if len(self._passages) == 1 or len({bool(value) for _, value in self._passages}) > 1:
+            raise ValueError("pass both --in-column and --out-column, as NAME or as NAME=VALUE")
+        self._has_directions = any(value for _, value in self._passages)
+        advice = f"For a column with the room's occupancy, pass --label-column; {_PASSAGE_ADVICE}"
+        key_name = self._passages[0][0] if self._passages else options.label
+        super().__init__(
+            stream, options, [key_name], "Check --in-column" if self._passages else advice
+        )
+
+    @property
+    def has_single_passages(self) -> bool:
+        """Whether each line is one person."""
+        return self._has_directions and not self._count_indices
+
+    def _assign_roles(self, pool: ColumnPool) -> None:
+        self._take_count_columns(pool)
+        self._take_time_columns(pool)
+        pool.take_columns(names.is_remark_name)
+        if not self._passages:
+            pool.take_columns(_is_passage_name)
+        self._other_columns = [
+            (index, names.is_identifier_name(cell) and not names.is_source_name(cell))
+            for index in pool.list_free()
+            for cell in [self.header.cells[index]]
+        ]
+        for index, may_be_key in self._other_columns:
+            if may_be_key:
+                self._sources.forget_column(self.header.names[index])
+        time_indices = [index for indices in self._time_columns for index in indices]
+        self._value_indices = sorted({*self._count_indices, *time_indices})
+        self._text_indices = self._direction_indices
+        is_time_last = len(self.header.names) - 1 in time_indices
+        self._truncation_detector = TruncationDetector(is_file=True) if is_time_last else None
+
+    def _take_count_columns(self, pool: ColumnPool) -> None:
+        options, cells = ("--in-column", "--out-column"), self.header.cells
+        indices = [pool.take_column(p[0], o) for p, o in zip(self._passages, options, strict=False)]
+        self._count_indices, self._direction_indices = indices, []
+        if self._has_directions:
+            self._direction_indices = indices
+            if name := self._label_options.amount_column:
+                self._count_indices = [pool.take_column(name, "--amount-column")]
+            else:
+                self._count_indices = pool.take_columns(lambda x: x.casefold() in _AMOUNT_WORDS)
+                pool.select_candidate(self._count_indices, "number of people", "--amount-column")
+        elif not indices:
+            self._count_indices = [index := pool.take_column(self.options.label, "--label-column")]
+            # By itself, `people_in` may be the occupancy.
+            words, is_paired = names.split_name(cells[index]), sum(map(_is_passage_name, cells)) > 1
+            if _is_passage_name(cells[index]) and (is_paired or words[1:] != ["in"]):
+                raise AmbiguousInputError(
+                    f"{cells[index][:40]!r} counts passages, not occupancy; {_PASSAGE_ADVICE}"
+                )
+
+    def _take_time_columns(self, pool: ColumnPool) -> None:
+        """Set `_time_columns`: for the time or the start and the end, its column and its date's."""
+        options, label_options, cells = self.options, self._label_options, self.header.cells
+        chosen = [
+            [pool.take_column(name, option)] if name else []
+            for name, option in [
+                (options.time, "--time-column"),
+                (label_options.end_column, "--end-column"),
+                (options.date, "--date-column"),
+            ]
+        ]
+        times, ends, dates = chosen
+        is_end = bool(times) and not ends and _is_bound_name(cells[times[0]], _END_WORDS)
+        is_start = bool(times) and _is_bound_name(cells[times[0]], _START_WORDS)
+        has_time = any(names.is_time_name(cell) and not names.is_date_name(cell) for cell in cells)
+        has_stops = (has_time or bool(times)) and not (is_start or is_end)
+
+        def take_bounds(words: frozenset[str], is_date: bool) -> list[int]:
+            return pool.take_columns(
+                lambda cell: (
+                    _is_bound_name(cell, words)
+                    and (
+                        "date" in names.split_name(cell)
+                        and names.is_date_name(_remove_words(cell, words))
+                    )
+                    == is_date
+                    and not (has_stops and _STOP_WORDS.issuperset(names.split_name(cell)))
+                )
+            )
+
+        starts, start_dates = take_bounds(_START_WORDS, False), take_bounds(_START_WORDS, True)
+        other_ends, end_dates = take_bounds(_END_WORDS, False), take_bounds(_END_WORDS, True)
+        other_dates = pool.take_columns(names.is_date_name)
+        other_times = pool.take_columns(names.is_time_name)
+        if is_end:
+            times, ends = starts, times
+        elif times and not is_start and (starts or start_dates):
+            # Another start and its end describe something else, such as a trip.
+            other_ends, end_dates = [], []
+        start = pool.select_candidate(times or starts + other_times, "time", "--time-column")
+        end = pool.select_candidate(ends or other_ends, "end", "--end-column")
+        start_dates = dates or start_dates or other_dates
+        start_date = pool.select_candidate(start_dates, "date", "--date-column")
+        end_date = pool.select_candidate(end_dates, "end's date", "--end-column")
+        self.shares_date = end is not None and end_date is None and start_date is not None
+        if (
+            start is None
+            and end is not None
+            and not (start_dates and _is_bound_name(cells[start_dates[0]], _START_WORDS))
+        ):
+            bounds = [[end, start_date if end_date is None else end_date]]
+        else:
+            bounds = [[start, start_date], [end, start_date if self.shares_date else end_date]]
+        self._time_columns = [[i for i in pair if i is not None] for pair in bounds]
+        self._time_columns = list(filter(None, self._time_columns))
+        if not self._time_columns:
+            raise ValueError(
+                "the header has neither `time` nor `start` and `end`; pass --time-column"
+            )
+        self.time_name = cells[self._time_columns[0][0]]
+        self.time_marks = self._find_time_marks()
+        self._time_parsers = [
+            TimeParser(
+                self.header.names[indices[0]],
+                options.time_format,
+                options.time_zone,
+                date_name="".join(self.header.names[index] for index in indices[1:]),
+                is_explicit=bool(options.time),
+            )
+            for indices in self._time_columns
+        ]
+
+    def _find_time_marks(self) -> str | None:
+        marks, words = self._label_options.time_marks, set(names.split_name(self.time_name))
+        if len(self._time_columns) > 1 or marks:
+            return None if len(self._time_columns) > 1 else marks
+        if words & _END_WORDS - _STOP_WORDS:
+            return "end"
+        if words & _END_WORDS and _is_bound_name(self.time_name, _END_WORDS):
+            raise AmbiguousInputError(
+                f"{self.time_name[:40]!r} may be a moment or the end of an interval; pass "
+                "--time-marks event or --time-marks end"
+            )
+        return "start" if words & _START_WORDS else None
+
+    def _parse_row(self, record: Record) -> LabelLine:
+        cells = self._split_row(record.text)
+        times = [
+            parser.parse_time(*[cells[index] for index in indices])
+            for parser, indices in zip(self._time_parsers, self._time_columns, strict=True)
+        ]
+        if self._truncation_detector:
+            self._truncation_detector.check_record(record, self.header.delimiter)
+        for index, may_be_key in self._other_columns:
+            self._check_other_cell(self.header.names[index], cells[index].strip(), may_be_key)
+        counts, error = [], ""
+        for index in self._count_indices:
+            counts.append(count := parse_number(text := cells[index], self.has_decimal_comma))
+            if math.isnan(count) and (text.lstrip().startswith("#") or not is_missing(text)):
+                error = format_cell(self.header.names[index], text)
+        if self._has_directions:
+            texts = [normalize_text(cells[index]).casefold() for index in self._direction_indices]
+            flags = [text == value for text, (_, value) in zip(texts, self._passages, strict=True)]
+            counts = [flag * (counts[0] if counts else 1.0) for flag in flags]
+            if not any(flags):
+                error = format_cell(self._passages[0][0], texts[0])
+        elif self._passages and not all(map(math.isnan, counts)):
+            # An event leaves the other direction's cell empty.
+            is_empty = (not cells[index].strip() for index in self._count_indices)
+            counts = [0.0 if flag else count for flag, count in zip(is_empty, counts, strict=True)]
+        return LabelLine(record.line_number, times, counts, error)
+
+    def _check_other_cell(self, name: str, text: str, may_be_key: bool) -> None:
+        if not may_be_key and _TIME_VALUE.match(text):
+            option = names.format_option
+            raise AmbiguousInputError(
+                f"{format_cell(name, text)}, which is another time. If a label starts or ends "
+                f"then, pass {option('--time-column', name)} or {option('--end-column', name)}; "
+                f"otherwise pass {option('--ignore-column', name)}"
+            )
+        if not self._passages and text.casefold() in _PASSAGE_WORDS:
+            raise AmbiguousInputError(
+                f"{format_cell(name, text)}, so the lines may be passages and have no occupancy. "
+                f"If so, pass {names.format_option('--in-column', name + '=in')} "
+                f"{names.format_option('--out-column', name + '=out')} with this file's words; "
+                f"otherwise pass {names.format_option('--ignore-column', name)}"
+            )
+        try:
+            self._sources.check_cell(name, text, may_be_key)
+        except AmbiguousInputError as error:
+            if self.has_single_passages and text.isdecimal():
+                option_text = names.format_option("--amount-column", name)
+                raise AmbiguousInputError(
+                    f"{error}, or {option_text} if it counts people"
+                ) from None
+            raise
+
+
+def _remove_words(name: str, words: frozenset[str]) -> str:
+    return " ".join(word for word in names.split_name(name) if word not in words | _INTERVAL_WORDS)
+
+
+def _is_bound_name(name: str, words: frozenset[str]) -> bool:
+    """Whether `name` is one of `words`, by itself or in the name of a time or a date."""
+    has_word = not words.isdisjoint(names.split_name(name))
+    return has_word and names.is_time_name(f"time {_remove_words(name, words)}")
+
+
+def _is_passage_name(name: str) -> bool:
+    words = set(names.split_name(name))
+    return bool(words & _PASSAGE_WORDS) and words <= _PASSAGE_WORDS | _AMOUNT_WORDS | {"total"}
