@@ -51,7 +51,20 @@ second search therefore measures the scale without the empty rooms, and its blen
 ## Tags without a room type
 
 The median of the matching sites had a row for any class with three holders. Three rooms of other types that
-shared one count were therefore near the median of eight buses. It now has only the rows that most of them hold.
+shared one count were therefore near the median of eight buses that held only class 0.
+
+Each rule ran on 2,000 random fleets with one hardware tag, a majority type and up to nine other rooms. A blend is
+wrong if it is over 5 from the majority's curve.
+
+| Rule | Wrong blends | Newly wrong | Right classes |
+|---|---|---|---|
+| Version 4 | 152 | | 8,713 |
+| The median has only the rows that most sites hold (`ab1f91e6`) | 141 | 78 | 8,941 |
+| **If most sites hold only class 0, the others are no peers** | 29 | 0 | 7,703 |
+| The same on 2,000 other fleets, where version 4 has 144 and 8,903 | 26 | 0 | 7,879 |
+
+The first rule passed the known case and only moved the errors, as [an earlier attempt](bug-second-search-admits-other-type.md)
+had. The second costs such a site its occupied classes until it uploads a mean.
 
 ## Cost
 

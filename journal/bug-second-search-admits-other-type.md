@@ -29,4 +29,5 @@ the failing test, but only moved the errors. In 830 random fleets with only hard
 fell by over 5, and that of 10 rose as much. The sites that are over 5 worse than in version 3 went from 4 to 10.
 
 **Test.** `test_holder_past_the_cutoff_needs_the_room_type_and_hardware`.
-`test_site_with_only_a_hardware_tag_gets_no_class_of_partly_labelled_other_rooms` is expected to fail.
+`test_site_with_only_a_hardware_tag_gets_no_class_of_partly_labelled_other_rooms` passes from
+[algorithm version 5](algorithm-version-5.md) on.

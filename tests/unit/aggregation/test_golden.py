@@ -100,7 +100,7 @@ def test_digest_of_version_4_depends_on_step(monkeypatch, module, name, replacem
         (cohort_ranges, "_MAX_DISTANCE_RATIO", 1e30),
         (cohort_ranges, "_INSIDE_SHARE", 1e-30),
         (local_scales.LocalScales, "measure_scale", lambda *arguments: 0.0),
-        (cold_start, "_MIN_MAJORITY_SHARE", 0.0),
+        (cold_start, "_MIN_OCCUPIED_SHARE", 0.0),
     ],
     ids=["ranges", "inside", "wider-search", "majority"],
 )

@@ -31,7 +31,8 @@ Tag = tuple[str, str]
 
 # A site contributes to a cold start if it has this share of the largest weight in some class.
 _MIN_CONTRIBUTION = 0.1
-_MIN_MAJORITY_SHARE = 0.5
+# Without a room type, occupied classes come only from a set of peers of which this share holds one.
+_MIN_OCCUPIED_SHARE = 0.5
 
 
 def count_contributors(tile: Tile, queries: Integers, max_count: int) -> Integers:
@@ -171,15 +172,15 @@ class TagBlender:
         return self._matches[tags]
 
     def _match_tags(self, tags: tuple[Tag, ...]) -> _Match | None:
-        peers, has_type = self._find_peers(tags), ROOM_TYPE_TAG in dict(tags)
-        needs_majority = self._table.algorithm_version >= 5 and not has_type
-        match = self._blend_median(peers, needs_majority=needs_majority)
-        if self._table.algorithm_version < 4 or (match and match.has_occupied_class):
-            return match
-        if not has_type:
-            # The minority with occupied classes may be rooms of another type.
-            return match
+        version, peers = self._table.algorithm_version, self._find_peers(tags)
         is_occupied = self._table.class_masks[peers] & rule.OCCUPIED_MASK != 0
+        if ROOM_TYPE_TAG not in dict(tags):
+            # A minority with occupied classes may be rooms of another type.
+            is_minority = version >= 5 and is_occupied.sum() < _MIN_OCCUPIED_SHARE * len(peers)
+            return self._blend_median(peers[~is_occupied] if is_minority else peers)
+        match = self._blend_median(peers)
+        if version < 4 or (match and match.has_occupied_class):
+            return match
         return self._blend_median(peers[is_occupied], uses_own_scale=True) or match
 
     @functools.cached_property
@@ -203,15 +204,11 @@ class TagBlender:
             peers = peers[others.take(others.searchsorted(peers), mode="clip") == peers]
         return peers
 
-    def _blend_median(
-        self, peers: Integers, uses_own_scale: bool = False, needs_majority: bool = False
-    ) -> _Match | None:
+    def _blend_median(self, peers: Integers, uses_own_scale: bool = False) -> _Match | None:
         """Blend the `peers` nearest to their median, which a minority of wrong tags cannot move.
 
         Returns None if fewer than `min_cold_start_peers` sites would be behind the blend.
         With `uses_own_scale`, a small fleet scale does not give the nearest peer all the weight.
-        With `needs_majority`, the median has only the rows that most `peers` hold, if there are
-        any: the holders of a rare class may be rooms of another type.
         """
         parameters = self._fleet.parameters
         if len(peers) < parameters.min_cold_start_peers:
@@ -226,9 +223,6 @@ class TagBlender:
         if self._table.algorithm_version >= 4:
             # The median of fewer rows can be a faulty one, from which correct holders are far.
             is_robust = np.rint(centroid.rows.weights * len(peers)) >= MIN_MEDIAN_COUNT
-            is_common = is_robust & (centroid.rows.weights > _MIN_MAJORITY_SHARE)
-            if needs_majority and is_common.any():
-                is_robust = is_common
             if is_robust.any():
                 centroid.rows.weights[~is_robust] = centroid.rows.addresses[~is_robust] = 0
         keys = compute_refined_keys(
