@@ -11,6 +11,7 @@ x-node: &node
   stop_grace_period: 30s
   ulimits:
     nofile: 524288
+  # It sends no token and stays on loopback. The certificate may be your own CA's, for another name.
   healthcheck:
     test:
       - CMD
@@ -18,8 +19,11 @@ x-node: &node
       - -c
       - >-
         import ssl, urllib.request;
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT);
+        context.check_hostname = False;
+        context.verify_mode = ssl.CERT_NONE;
         urllib.request.urlopen("https://localhost:7443/readyz", timeout=3,
-        context=ssl.create_default_context(cafile="/node/ca.pem"))
+        context=context)
     interval: 10s
     start_period: 2m
 

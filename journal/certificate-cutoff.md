@@ -1,5 +1,7 @@
 # Making sites refuse a stolen server key
 
+The start times below came from a clock. They are now [key epochs](key-epochs.md).
+
 **Problem.** [Generations](node-certificates.md) make nodes refuse a stolen node certificate, but sites
 and operators check only the CA and the host name. After `nodes remove`, they still sent their tokens
 to a server with the removed node's `server.key` or `node.key`, for up to two years.

@@ -1,75 +1,103 @@
-"""Commands that issue certificates on a machine whose clock is ahead of the nodes' clocks."""
+"""Commands that issue certificates while their own clock, or every clock, is fast."""
 
-import contextlib
-from datetime import UTC, datetime, timedelta
-from types import SimpleNamespace
+import time
 
 import pytest
+from msgspec.structs import replace
 
+from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
-from protoblend.cli.certificates import renew_certificates
+from protoblend.admin.provisioning.cluster_keys import fetch_cluster_keys
+from protoblend.admin.provisioning.node_rotation import rotate_node_keys
+from protoblend.cli.certificates import issue_certificate, renew_certificates
 from protoblend.cli.nodes import add_node, set_public_url
-from protoblend.protocol.tokens import create_operator_token
+from protoblend.cli.secrets import rotate_node_keys as run_rotation
+from protoblend.config.generations import get_start_time
 from tests.cluster.test_directory_copies import copy_directory
-from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.certificates import DAY_SECONDS, is_token_sent, write_server_pair
+from tests.support.cluster import run_cli
+from tests.support.operations import enroll_sites, run_round
 
 COMMANDS = {
     "renew": lambda directory: renew_certificates(directory, ["localhost"]),
+    "issue": lambda directory: issue_certificate(directory, ["lb"], directory / "node1/lb.pem"),
     "add": lambda directory: add_node(directory, worker=True, host="127.0.0.1:7990"),
     "set-public-url": lambda directory: set_public_url("https://localhost", directory),
+    "rotate": run_rotation,
 }
 
 
-def advance_clock(monkeypatch, day_count):
-    clock_time = datetime.now(UTC) + timedelta(days=day_count)
-    clock = SimpleNamespace(now=lambda _: clock_time, fromtimestamp=datetime.fromtimestamp)
-    monkeypatch.setattr(certificates, "datetime", clock)
+def advance_clock(patch, day_count):
+    """Only this process has the fast clock."""
+    get_time = time.time
+    patch.setattr(time, "time", lambda: get_time() + day_count * DAY_SECONDS)
 
 
-def read_files(directory):
-    paths = [*directory.rglob("*.pem"), *directory.rglob("*.toml")]
-    return {path: path.read_bytes() for path in paths}
+def read_certificates(directory):
+    paths = (path for path in directory.glob("*/*.pem") if path.name != "ca.pem")
+    return {certificates.load_certificates(path)[0] for path in paths}
 
 
 @pytest.mark.parametrize("command", COMMANDS)
-def test_a_clock_over_7_days_fast_changes_no_file(start_cluster, tmp_path, monkeypatch, command):
+def test_certificate_times_come_from_the_cluster(start_cluster, tmp_path, monkeypatch, command):
     directory = copy_directory(start_cluster(1, 1), tmp_path / "operator").directory
-    old_files = read_files(directory)
-    advance_clock(monkeypatch, 8)
-    with pytest.raises(AdminError, match="clock is 8 days ahead of the cluster's"):
+    old_certificates = read_certificates(directory)
+    with monkeypatch.context() as patch:
+        advance_clock(patch, 400)
+        with pytest.raises(AdminError, match=r"differs from the cluster's by \+400 days"):
+            COMMANDS[command](directory)
+    assert read_certificates(directory) == old_certificates
+    with monkeypatch.context() as patch:
+        advance_clock(patch, 30)
         COMMANDS[command](directory)
-    assert read_files(directory) == old_files
-    advance_clock(monkeypatch, 6)
-    COMMANDS[command](directory)
-    assert read_files(directory) != old_files
+    new_certificates = read_certificates(directory) - old_certificates
+    assert new_certificates
+    for certificate in new_certificates:
+        assert get_start_time(certificate) < time.time() - 6 * DAY_SECONDS
+        lifetime_days = (certificate.not_valid_after_utc.timestamp() - time.time()) / DAY_SECONDS
+        assert lifetime_days == pytest.approx(730, abs=0.1)
 
 
-@pytest.mark.parametrize("failure", ["stopped nodes", "refused token"])
-def test_a_renewal_needs_no_status(start_cluster, tmp_path, failure):
-    machines = start_cluster(1)
-    directory = copy_directory(machines, tmp_path / "operator").directory
-    if failure == "stopped nodes":
-        machines.stop()
-    else:
-        (directory / "admin.token").write_text(create_operator_token())
-    old_files = read_files(directory)
-    renew_certificates(directory)
-    assert read_files(directory) != old_files
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="fast_clock_renewal: only a node that answers can show that the clock is fast",
-)
 def test_a_renewal_that_reaches_no_node_writes_no_future_certificate(
     start_cluster, tmp_path, monkeypatch
 ):
     directory = copy_directory(start_cluster(1, start=False), tmp_path / "operator").directory
-    advance_clock(monkeypatch, 8)
-    with contextlib.suppress(AdminError):
+    old_certificates = read_certificates(directory)
+    with monkeypatch.context() as patch:
+        advance_clock(patch, 30)
         renew_certificates(directory)
-    certificate = certificates.load_certificates(directory / "node1/server.pem")[0]
-    with check_promise():
-        assert certificate.not_valid_before_utc <= datetime.now(UTC)
+    assert len(new_certificates := read_certificates(directory) - old_certificates) == 2
+    assert max(map(get_start_time, new_certificates)) < time.time()
+
+
+async def test_a_rotation_under_a_shared_fast_clock_locks_out_nobody(start_cluster, monkeypatch):
+    local = start_cluster(1)
+    tokens = enroll_sites(local.cluster)
+    async with AdminClient(local.cluster) as admin:
+        get_status = admin.get_status
+
+        async def get_fast_status(*arguments):
+            return replace(await get_status(*arguments), unix_time=time.time())
+
+        admin.get_status = get_fast_status
+        with monkeypatch.context() as patch:
+            advance_clock(patch, 500)
+            await rotate_node_keys(admin, print)
+    run_round(local.cluster, tokens)
+    run_cli("secrets", "rotate", "nodes", "--cluster", local.directory)
+
+
+async def test_a_rotation_refuses_another_directorys_certificate_from_a_fast_clock(
+    start_cluster, tmp_path, monkeypatch
+):
+    local = start_cluster(1)
+    other = copy_directory(local, tmp_path / "other")
+    async with AdminClient(other) as admin:
+        with monkeypatch.context() as patch:
+            advance_clock(patch, 3)
+            authority = (await fetch_cluster_keys(admin)).load_authority()
+            server_directory = write_server_pair(tmp_path / "balancer", authority)
+    assert await is_token_sent(server_directory, local.cluster.ca_path)
+    run_cli("secrets", "rotate", "nodes", "--cluster", local.directory)
+    assert not await is_token_sent(server_directory, local.cluster.ca_path)

@@ -1,17 +1,15 @@
 """Nodes and sites that have missed a rotation of the node keys."""
 
 import asyncio
-import contextlib
 import shutil
 import subprocess
 import sys
 
 import pytest
 
-from protoblend import AsyncSiteClient, ClusterUnavailableError
+from protoblend import AsyncSiteClient, create_upload
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.status import ClusterStatus
-from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.certificates import generate_key, load_authority
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.node_rotation import rotate_node_keys
@@ -20,9 +18,9 @@ from protoblend.config.cluster import load_cluster
 from protoblend.config.node import load_node_bundle
 from protoblend.protocol.errors import ProblemError
 from tests.cluster.test_dashboard import wait_until_listening
+from tests.support.certificates import is_token_sent, write_server_pair
 from tests.support.cluster import create_own_certificate, run_cli
 from tests.support.mock_cluster import SITE_ID, TOKEN, MockCluster
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.released import create_released_environment
 
 
@@ -51,93 +49,72 @@ def local(start_module_cluster, machine_directory):
     LocalCluster(machine_directory).stop(["node3"])
 
 
-OLD_CA_FILE_FAILS = pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="new_site_trusts_replaced_key: a site with an older ca.pem learns of a rotation only "
-    "from a node with a new certificate",
-)
-
-
-@pytest.mark.parametrize("is_ca_file_current", [True, pytest.param(False, marks=OLD_CA_FILE_FAILS)])
-async def test_new_site_sends_no_token_to_a_server_with_a_replaced_key(
-    local, machine_directory, tmp_path, is_ca_file_current
+@pytest.mark.parametrize("source", ["ca.pem", "a node", None])
+async def test_a_site_that_knows_of_a_rotation_sends_no_token_to_a_replaced_key(
+    local, machine_directory, tmp_path, source
 ):
-    for name in ("server.pem", "server.key"):
-        shutil.copy(machine_directory / "node3" / name, tmp_path)
-    shutil.copy(
-        (local.directory if is_ca_file_current else machine_directory) / "ca.pem",
-        tmp_path / "ca.pem",
-    )
-    async with (
-        MockCluster(tmp_path, node_count=1) as outdated,
-        AsyncSiteClient(
-            SITE_ID, TOKEN, outdated.urls, ca=outdated.ca_path, state_path=None
-        ) as client,
-    ):
-        with contextlib.suppress(ClusterUnavailableError):
-            await client.get_current_round()
-    with check_promise():
-        assert outdated.nodes[0].requests == []
+    """Without a source, the site has exactly the inputs with which it had to accept that key."""
+    ca_path = (local.directory if source == "ca.pem" else machine_directory) / "ca.pem"
+    if source == "a node":
+        async with (
+            MockCluster(local.directory / "node1", node_count=1) as server,
+            AsyncSiteClient(
+                SITE_ID, TOKEN, server.urls, ca=ca_path, state_path=tmp_path / "state"
+            ) as client,
+        ):
+            await client.send_upload(create_upload("test", [0], [9], [[1.0] * 4]))
+    is_sent = await is_token_sent(machine_directory / "node3", ca_path, tmp_path / "state")
+    assert is_sent == (source is None)
 
 
 SITE_PROGRAM = """
 import contextlib, sys, protoblend
-site_id, token, url, ca = sys.argv[1:]
-with protoblend.SiteClient(site_id, token, url, ca=ca, state_path=None) as client:
-    with contextlib.suppress(protoblend.ClusterUnavailableError):
-        client.get_current_round()
+site_id, token, ca, state_path, *urls = sys.argv[1:]
+for url in urls:
+    with protoblend.SiteClient(site_id, token, url, ca=ca, state_path=state_path) as client:
+        with contextlib.suppress(protoblend.ClusterUnavailableError):
+            client.get_current_round(3)
+            client.send_upload(protoblend.create_upload("test", [0], [9], [[1.0] * 4]))
 """
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="released_site_trusts_replaced_key: 0.2.0 knows no cutoff time, and 0.3.0 does not read "
-    "it from ca.pem",
-)
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
-async def test_released_site_sends_no_token_to_a_server_with_a_replaced_key(
-    local, machine_directory, tmp_path, version
+@pytest.mark.parametrize("is_ca_file_current", [False, True])
+async def test_a_site_of_0_3_1_learns_of_a_rotation(
+    local, machine_directory, tmp_path, is_ca_file_current
 ):
-    for path in (*machine_directory.glob("node3/server.*"), local.directory / "ca.pem"):
-        shutil.copy(path, tmp_path)
-    environment = create_released_environment(version)
-    async with MockCluster(tmp_path, node_count=1) as outdated:
-        arguments = SITE_ID, TOKEN, outdated.urls[0], outdated.ca_path
-        command = [sys.executable, "-c", SITE_PROGRAM, *arguments]
-        await asyncio.to_thread(subprocess.run, command, env=environment, check=True)
-    with check_promise():
-        assert outdated.nodes[0].requests == []
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="site_trusts_replaced_own_key: only the operator's CA can revoke its certificates",
-)
-async def test_site_sends_no_token_to_a_replaced_key_of_the_operators_ca(start_cluster, tmp_path):
-    local, directory = start_cluster(1), tmp_path / "own"
-    chain_path, key_path, ca_path = create_own_certificate(directory, "127.0.0.1")
-    options = "--certificate", chain_path, "--key", key_path, "--ca", ca_path
-    run_cli("certificates", "install", *options, "--cluster", local.directory)
-    chain_path.rename(directory / "server.pem")
-    key_path.rename(directory / "server.key")
-    certificate = load_authority(directory).issue_certificate(
-        certificates.create_key(key_path), "own", [], certificates.SERVER_USAGES
-    )
-    certificates.write_certificates(chain_path, [certificate])
-    run_cli("certificates", "install", *options, "--cluster", local.directory)
-    run_cli("secrets", "rotate", "nodes", "--cluster", local.directory)
-    trusted_path = local.directory / "trusted.pem"
+    ca_path = (local.directory if is_ca_file_current else machine_directory) / "ca.pem"
     async with (
-        MockCluster(directory, node_count=1) as outdated,
-        AsyncSiteClient(SITE_ID, TOKEN, outdated.urls, ca=trusted_path, state_path=None) as client,
+        MockCluster(local.directory / "node1", node_count=1) as current,
+        MockCluster(machine_directory / "node3", node_count=1) as outdated,
     ):
-        with contextlib.suppress(ClusterUnavailableError):
-            await client.get_current_round()
-    with check_promise():
-        assert outdated.nodes[0].requests == []
+        urls = outdated.urls + current.urls if is_ca_file_current else current.urls + outdated.urls
+        command = [sys.executable, "-c", SITE_PROGRAM, SITE_ID, TOKEN, ca_path, tmp_path / "state"]
+        environment = create_released_environment("0.3.1")
+        await asyncio.to_thread(subprocess.run, command + urls, env=environment, check=True)
+    assert current.nodes[0].requests != []
+    assert outdated.nodes[0].requests == []
+
+
+async def test_site_sends_no_token_to_a_replaced_key_of_the_operators_ca(start_cluster, tmp_path):
+    local = start_cluster(1, 1)
+    ca_path = create_own_certificate(tmp_path / "own", "127.0.0.1")[2]
+    old, new = (write_server_pair(tmp_path / name, load_authority(ca_path.parent)) for name in "ab")
+
+    def install_pair(directory, *names, **options):
+        files = "--certificate", directory / "server.pem", "--key", directory / "server.key"
+        command = "certificates", "install", *names, *files, "--ca", ca_path
+        return run_cli(*command, "--cluster", local.directory, **options)
+
+    install_pair(old)
+    for name in ("node1", "worker1"):
+        install_pair(new, name)
+        run_cli("secrets", "rotate", "nodes", "--cluster", local.directory)
+        # Until the second installation, the worker serves the old certificate.
+        assert await is_token_sent(old, local.directory / "trusted.pem") == (name == "node1")
+    run_cli("secrets", "rotate", "nodes", "--cluster", local.directory)
+    assert not await is_token_sent(old, local.directory / "trusted.pem")
+    assert await is_token_sent(new, local.directory / "trusted.pem")
+    assert "sites refuse" in install_pair(old, expected_status=1).stderr
 
 
 async def test_node_that_also_missed_the_admin_rotation_is_readmitted(local, machine_directory):

@@ -1,6 +1,5 @@
 """Rotations and renewals with nodes that cannot write their keys, or keep them at other paths."""
 
-import contextlib
 import re
 import shutil
 import time
@@ -19,17 +18,16 @@ from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.node_rotation import rotate_node_keys
 from protoblend.admin.provisioning.nodes import add_node, remove_node
 from protoblend.admin.provisioning.ports import allocate_ports
-from protoblend.admin.provisioning.renewal import renew_certificates, require_current_bundles
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.config.node import NodeFiles, load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.protocol.errors import ProblemError
 from tests.cluster.test_directory_copies import copy_directory
 from tests.cluster.test_front_ends import pause_processes
+from tests.support.certificates import set_released_clock
 from tests.support.cluster import create_own_certificate, run_cli, run_cli_json
 from tests.support.credentials import list_open_ports
 from tests.support.operations import enroll_sites, run_round
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def set_node_options(directory, **options):
@@ -47,7 +45,8 @@ def fail_key_writes(bundle_directory):
 
 
 def renew_and_distribute(operator, machines):
-    output = run_cli("certificates", "renew", "--cluster", operator.directory).stdout
+    command = "certificates", "renew", "--files-only", "--cluster", operator.directory
+    output = run_cli(*command).stdout
     paths = list(map(Path, re.findall(r"Wrote (\S+)", output)))
     for path in paths:
         shutil.copy(path, machines.directory / path.parent.name)
@@ -82,12 +81,16 @@ async def test_a_renewal_after_a_failed_rotation_leaves_matching_keys(
     assert "node.pem" in renew_and_distribute(operator, machines)
 
 
-def test_a_renewal_is_refused_after_a_rotation_from_another_directory(start_cluster, tmp_path):
+def test_a_renewal_of_files_is_refused_after_a_rotation_from_another_directory(
+    start_cluster, tmp_path
+):
     machines = start_cluster(1)
     first, second = (copy_directory(machines, tmp_path / name) for name in ("first", "second"))
     run_cli("secrets", "rotate", "nodes", "--cluster", first.directory)
     for command in ("certificates renew", "nodes set-public-url https://localhost"):
-        result = run_cli(*command.split(), "--cluster", second.directory, expected_status=1)
+        result = run_cli(
+            *command.split(), "--files-only", "--cluster", second.directory, expected_status=1
+        )
         assert "a rotation has replaced" in result.stderr
     assert renew_and_distribute(first, machines) == {"node.pem", "server.pem"}
 
@@ -145,30 +148,31 @@ async def test_a_paused_node_whose_member_leads_does_not_block_a_rotation(start_
         run_round(update_cluster(operator, nodes=others), tokens)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="dead_node_stalls_rotation: it waits for every node that was ready at its start",
-)
-async def test_a_node_that_dies_during_a_rotation_causes_no_timeout(start_cluster, monkeypatch):
-    local, message = start_cluster(1, 1), ""
-    monkeypatch.setattr(node_rotation, "READY_TIMEOUT_SECONDS", 5)
+@pytest.mark.parametrize("name", ["worker1", "node1"])
+async def test_a_node_that_dies_during_a_rotation_causes_no_timeout(
+    start_cluster, monkeypatch, name
+):
+    local, messages = start_cluster(1, 1), []
+    monkeypatch.setattr(node_rotation, "MAX_SILENCE_SECONDS", 5)
     async with AdminClient(local.cluster) as admin:
         set_node_keys = admin.set_node_keys
 
-        async def set_keys_and_kill_worker(node, keys):
+        async def set_keys_and_kill_node(node, keys):
             await set_node_keys(node, keys)
             admin.set_node_keys = set_node_keys
-            local.kill_node("worker1")
+            local.kill_node(name)
 
-        admin.set_node_keys = set_keys_and_kill_worker
-        try:
-            await rotate_node_keys(admin, print)
-        except (AdminError, ProblemError) as error:
-            message = str(error)
+        admin.set_node_keys = set_keys_and_kill_node
+        if name == "node1":
+            with pytest.raises(AdminError, match="must answer, but node1 did not"):
+                await rotate_node_keys(admin, print)
+        else:
+            assert await rotate_node_keys(admin, messages.append) == [name]
+            assert "Continuing without worker1: no answer for 5 s." in messages
+    local.start_node(name)
+    local.wait_until_ready()
     run_cli("secrets", "rotate", "nodes", "--cluster", local.directory)
-    with check_promise():
-        assert "timed out" not in message
+    run_cli("status", "--check", "--cluster", local.directory)
 
 
 def test_paths_on_a_nodes_machine_do_not_block_a_rotation_or_renewal(start_cluster, tmp_path):
@@ -183,15 +187,12 @@ def test_paths_on_a_nodes_machine_do_not_block_a_rotation_or_renewal(start_clust
     assert renew_and_distribute(operator, machines) == {"node.pem", "server.pem"}
 
 
-def test_a_removed_bundle_from_a_fast_clock_does_not_block_a_rotation(
-    start_cluster, tmp_path, monkeypatch
-):
+def test_a_removed_bundle_from_a_fast_clock_does_not_block_a_rotation(start_cluster, tmp_path):
     operator = copy_directory(start_cluster(1, 1), tmp_path / "operator")
-    monkeypatch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", timedelta(days=-23))
-    node = add_node(operator, "worker", "127.0.0.1:" + str(allocate_ports(4)))
+    authority = set_released_clock(certificates.load_authority(operator.directory), 30)
+    node = add_node(operator, "worker", f"127.0.0.1:{allocate_ports(4)}", None, authority)
     result = run_cli("nodes", "remove", node.name, "--cluster", operator.directory)
     assert "The nodes have new keys" in result.stdout
-    assert "a certificate was issued that starts only at" in result.stdout
     removed = certificates.load_certificates(operator.directory / node.name / "server.pem")[0]
     revocations = certificates.load_authority(operator.directory).revocations
     assert removed.not_valid_before_utc.timestamp() in revocations
@@ -291,41 +292,28 @@ def test_a_renewal_omits_the_server_pair_of_a_node_with_an_own_certificate(start
         assert renew_and_distribute(operator, machines) == {"node.pem"}
         command = "nodes", "set-public-url", operator.urls[0], "--cluster", operator.directory
         assert "server.pem" not in run_cli(*command).stdout
+    assert (machines.directory / "node1/own.pem").read_bytes() == (
+        tmp_path / "own/own.pem"
+    ).read_bytes()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="renewal_after_failed_rotation: only a node can report another directory's rotation",
-)
-async def test_an_outdated_directory_that_reaches_no_node_renews_no_replaced_key(
-    start_cluster, tmp_path
-):
+def test_an_outdated_directory_that_reaches_no_node_renews_no_replaced_key(start_cluster, tmp_path):
     machines = start_cluster(1)
     operator = copy_directory(machines, tmp_path / "operator")
     run_cli("secrets", "rotate", "nodes", "--cluster", machines.directory)
     machines.stop()
-    paths = []
-    async with AdminClient(operator) as admin:
-        with contextlib.suppress(AdminError):
-            await require_current_bundles(admin)
-            paths = renew_certificates(operator)
-    with check_promise():
-        assert paths == []
+    expected = read_key_files(operator.directory)
+    result = run_cli("certificates", "renew", "--cluster", operator.directory, expected_status=1)
+    assert "no node answers" in result.stderr
+    assert read_key_files(operator.directory) == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="renewal_overwrites_own_certificate: only a node can show what its paths hold",
-)
 def test_a_renewal_omits_the_server_pair_of_a_stopped_node_with_an_own_certificate(
     start_cluster, tmp_path
 ):
     _, operator = create_cluster_with_remote_certificate(start_cluster, tmp_path)
-    output = run_cli("certificates", "renew", "--cluster", operator.directory).stdout
-    with check_promise():
-        assert re.findall(r"Wrote \S+/(\S+)", output) == ["node.pem"]
+    result = run_cli("certificates", "renew", "--cluster", operator.directory)
+    assert re.findall(r"Wrote \S+/(\S+)", result.stdout) == ["node.pem"]
 
 
 def test_an_own_certificate_without_the_public_name_blocks_no_rotation(start_cluster, tmp_path):

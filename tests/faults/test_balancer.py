@@ -11,6 +11,7 @@ import pytest
 from protoblend import AsyncSiteClient, create_upload
 from protoblend.admin.provisioning.nodes import change_public_url
 from protoblend.admin.provisioning.ports import allocate_ports
+from protoblend.admin.provisioning.renewal import renew_certificates
 from protoblend.config.cluster import load_cluster
 from tests.support.balancer import run_balancer
 from tests.support.cluster import wait_until
@@ -55,7 +56,7 @@ async def send_plain_upload(session, url, site_id):
 async def test_sites_leave_a_failed_node(create_cluster, fault):
     cluster = await create_cluster(has_proxies=True, start=False, round_interval_seconds=4)
     directory, port = cluster.local.directory, allocate_ports(1)
-    change_public_url(cluster.local.cluster, [], f"https://127.0.0.1:{port}")
+    renew_certificates(change_public_url(cluster.local.cluster, [], f"https://127.0.0.1:{port}"))
     cluster.start_nodes(*cluster.names)
     await cluster.wait_until_ready()
     site_ids = [f"bus-{index}" for index in range(12)]

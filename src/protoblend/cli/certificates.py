@@ -1,12 +1,16 @@
 """`protoblend certificates`."""
 
+import functools
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, create_group
 from protoblend.cli.output import format_time, print_json, print_line, print_table
+
+if TYPE_CHECKING:
+    from protoblend.config.cluster import Cluster
 
 app = create_group("Check, renew and replace TLS certificates.")
 
@@ -14,6 +18,14 @@ ExtraNamesOption = Annotated[
     list[str] | None,
     typer.Option(
         "--extra-name", metavar="HOST", help="Another name in the server certificates. Repeatable."
+    ),
+]
+FilesOnlyOption = Annotated[
+    bool,
+    typer.Option(
+        "--files-only",
+        help="Only write the files in DIR, for nodes whose certificates have expired or are "
+        "read-only. DIR must be the directory of the last rotation.",
     ),
 ]
 
@@ -36,18 +48,24 @@ def list_certificates(cluster: ClusterOption, as_json: JsonOption = False) -> No
 
 
 @app.command("renew")
-def renew_certificates(cluster: ClusterOption, extra_names: ExtraNamesOption = None) -> None:
+def renew_certificates(
+    cluster: ClusterOption,
+    extra_names: ExtraNamesOption = None,
+    is_files_only: FilesOnlyOption = False,
+) -> None:
     """Reissue the generated certificates for two years. Sites need no change."""
     from protoblend.admin.locks import lock_cluster
-    from protoblend.admin.provisioning import renewal
-    from protoblend.config.cluster import load_cluster
+    from protoblend.admin.provisioning import delivery, renewal
 
+    change_config = functools.partial(renewal.add_extra_names, hosts=extra_names or [])
     with lock_cluster(cluster) as loaded_cluster:
-        call_cluster(cluster, renewal.require_current_bundles)
-        if extra_names:
-            renewal.add_extra_names(loaded_cluster, extra_names)
-        paths = renewal.renew_certificates(load_cluster(cluster))
-    print_renewed_files(cluster, paths)
+        result = call_cluster(
+            cluster,
+            lambda client: delivery.renew_certificates(
+                client, change_config, is_files_only=is_files_only
+            ),
+        )
+    print_delivery(loaded_cluster, *result)
 
 
 @app.command("issue")
@@ -58,10 +76,12 @@ def issue_certificate(
 ) -> None:
     """Issue a certificate for a load balancer that terminates TLS. Sites already trust it."""
     from protoblend.admin.locks import lock_cluster
-    from protoblend.admin.provisioning import renewal
+    from protoblend.admin.provisioning import cluster_keys, renewal
 
-    with lock_cluster(cluster) as loaded_cluster:
-        renewal.issue_balancer_certificate(loaded_cluster, hosts, output)
+    with lock_cluster(cluster):
+        keys = call_cluster(cluster, cluster_keys.fetch_cluster_keys)
+        keys.require_answer()
+        renewal.issue_balancer_certificate(keys.load_authority(), hosts, output)
     print_line(f"Wrote {output}, which is valid for two years. Keep it private.")
 
 
@@ -76,33 +96,31 @@ def install_certificate(
     names: Annotated[
         list[str] | None, typer.Argument(metavar="[NAME]...", help="[default: every node]")
     ] = None,
+    is_files_only: FilesOnlyOption = False,
 ) -> None:
     """Present your own certificate to sites. They must already trust its CA."""
     from protoblend.admin.locks import lock_cluster
-    from protoblend.admin.provisioning import renewal
+    from protoblend.admin.provisioning import delivery
     from protoblend.config.cluster import load_cluster
 
     with lock_cluster(cluster) as loaded_cluster:
-        paths = renewal.install_certificate(loaded_cluster, names or [], certificate, key, ca)
-    _print_changed_files(paths, loaded_cluster.config.is_local)
+        result = call_cluster(
+            cluster,
+            lambda client: delivery.install_certificate(
+                client, names or [], certificate, key, ca, is_files_only=is_files_only
+            ),
+        )
+    print_delivery(loaded_cluster, *result)
     print_line(f"{load_cluster(cluster).ca_path} holds every CA that a site has to trust.")
 
 
-def print_renewed_files(directory: Path, paths: list[Path]) -> None:
-    from protoblend.admin.provisioning.renewal import omit_unused_server_files
-    from protoblend.config.cluster import DEFAULT_FILES, load_cluster
-
-    cluster = load_cluster(directory)
-    config = cluster.config
-    _print_changed_files(omit_unused_server_files(cluster, paths), config.is_local)
-    if not config.is_local and config.trusted_certificates != DEFAULT_FILES.ca_certificate:
-        print_line("Do not overwrite a certificate of your own CA, or its key.")
-
-
-def _print_changed_files(paths: list[Path], is_local: bool) -> None:
+def print_delivery(cluster: "Cluster", served_names: list[str], paths: list[Path]) -> None:
     for path in paths:
         print_line(f"Wrote {path}")
-    if not is_local:
+    if served_names:
+        print_line(f"The new certificates are in use on {', '.join(served_names)}.")
+    if paths and not cluster.config.is_local:
         print_line("Copy each file into its node's bundle on that machine.")
         print_line("If [files] in node.toml has moved that file, copy it to that path.")
-    print_line("Running nodes load new certificates by themselves.")
+        if not served_names:
+            print_line("Until then no node has the new certificates. It loads them by itself.")

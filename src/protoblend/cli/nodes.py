@@ -1,11 +1,12 @@
 """`protoblend nodes`."""
 
 import contextlib
+import functools
 from typing import Annotated
 
 import typer
 
-from protoblend.cli.certificates import print_renewed_files
+from protoblend.cli.certificates import FilesOnlyOption, print_delivery
 from protoblend.cli.options import ClusterOption, call_cluster, create_group
 from protoblend.cli.output import print_line, print_notice
 from protoblend.cli.secrets import rotate_node_keys
@@ -38,11 +39,11 @@ def add_node(
     role: Role = "worker" if worker else "aggregator"
     with contextlib.ExitStack() as stack:
         with lock_cluster(cluster):
-            loaded_cluster = call_cluster(cluster, nodes.prepare_addition)
+            loaded_cluster, authority = call_cluster(cluster, nodes.prepare_addition)
             if node := nodes.resume_addition(loaded_cluster, role, host, public_url):
                 print_notice(f"Finishing the interrupted addition of {node.name}.")
             else:
-                node = nodes.add_node(loaded_cluster, role, host, public_url)
+                node = nodes.add_node(loaded_cluster, role, host, public_url, authority)
             directory = loaded_cluster.get_bundle_directory(node.name)
             stack.enter_context(lock_directory(directory, fcntl.LOCK_EX))
         if loaded_cluster.config.is_local:
@@ -96,15 +97,23 @@ def set_public_url(
     names: Annotated[
         list[str] | None, typer.Argument(metavar="[NAME]...", help="[default: every node]")
     ] = None,
+    is_files_only: FilesOnlyOption = False,
 ) -> None:
     """Change where sites reach the nodes, and add that name to the generated certificates."""
     from protoblend.admin.locks import lock_cluster
-    from protoblend.admin.provisioning import nodes, renewal
+    from protoblend.admin.provisioning import bundles, delivery, nodes
+    from protoblend.config.node import NODE_CONFIG_FILE
 
+    change_config = functools.partial(nodes.change_public_url, names=names or [], url=url)
     with lock_cluster(cluster) as loaded_cluster:
-        call_cluster(cluster, renewal.require_current_bundles)
-        paths = nodes.change_public_url(loaded_cluster, names or [], url)
-    print_renewed_files(cluster, paths)
+        result = call_cluster(
+            cluster,
+            lambda client: delivery.renew_certificates(
+                client, change_config, is_files_only=is_files_only
+            ),
+        )
+    paths = [item.directory / NODE_CONFIG_FILE for item in bundles.list_bundles(loaded_cluster)]
+    print_delivery(loaded_cluster, result.served_names, paths + result.paths)
     print_line("Run `protoblend cluster restart`, after which the nodes announce the new URL.")
 
 

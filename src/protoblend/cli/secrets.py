@@ -1,13 +1,13 @@
 """`protoblend secrets`."""
 
 import contextlib
-import time
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from protoblend.cli.options import ClusterOption, call_cluster, create_group
-from protoblend.cli.output import format_time, print_line, print_notice
+from protoblend.cli.output import print_line, print_notice
 
 app = create_group("Replace the secrets of a running cluster.")
 rotate_app = create_group("Replace a secret. No site needs a change.")
@@ -48,28 +48,31 @@ def rotate_node_keys(
             help="A node that missed a rotation, and whose old keys were not stolen.",
         ),
     ] = None,
+    uses_clock: Annotated[
+        bool,
+        typer.Option(
+            "--use-clock",
+            help="Also refuse the certificates of other clusters with this CA, and those that a "
+            "command of 0.3.1 has issued since the upgrade. Check the nodes' clocks first.",
+        ),
+    ] = False,
 ) -> None:
     """Give every node new keys, and make nodes and sites refuse all earlier certificates."""
     from protoblend.admin.locks import lock_cluster
-    from protoblend.admin.provisioning import certificates, node_rotation
+    from protoblend.admin.provisioning import node_rotation
     from protoblend.config.cluster import DEFAULT_FILES
 
     with lock_cluster(cluster) as loaded_cluster:
         missed_names = call_cluster(
             cluster,
-            lambda client: node_rotation.rotate_node_keys(client, print_notice),
+            lambda client: node_rotation.rotate_node_keys(
+                client, print_notice, uses_clock=uses_clock
+            ),
             outdated_names or (),
         )
     print_line("The nodes have new keys, and refuse every earlier certificate.")
     print_line("Each site refuses them from its next round on.")
     print_line(f"Give new sites the updated {loaded_cluster.ca_path}. Earlier copies still work.")
-    start_time = max(certificates.load_authority(cluster).list_start_times(), default=0)
-    if start_time > time.time():
-        print_line(
-            f"Warning: a certificate was issued that starts only at {format_time(start_time)}, and "
-            "sites older than 0.3.1 accept it from then on. Check this machine's clock, and rotate "
-            "again a day after that time."
-        )
     if missed_names and not loaded_cluster.config.is_local:
         print_line(
             f"No answer from {', '.join(missed_names)}. Such a node is refused too, until you copy "
@@ -77,7 +80,10 @@ def rotate_node_keys(
             "--trust-outdated NAME`."
         )
     if loaded_cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate:
-        print_line("Your own CA's server certificates are unchanged. Replace any that was stolen.")
+        print_line(
+            "Your own CA's server certificates are unchanged. If one was stolen, install one with "
+            "a new key, rotate again, and give sites the updated file."
+        )
     elif loaded_cluster.balancer_urls:
         print_line("If the load balancer terminates TLS, give it a new certificate now.")
     _print_refused_successors(cluster)
@@ -87,12 +93,19 @@ def _print_refused_successors(directory: ClusterOption) -> None:
     """A cluster that was restored from this one has the same CA."""
     from protoblend.admin.backup.lineage import list_successors, load_linked_cluster
     from protoblend.admin.errors import AdminError
+    from protoblend.admin.provisioning.certificates import load_authority
     from protoblend.config.cluster import load_cluster
 
     with contextlib.suppress(AdminError, OSError):
+        cutoff_time = load_authority(directory).cutoff_time
         for link in list_successors(directory):
-            if not link.is_rehearsal and load_linked_cluster(load_cluster(directory), link):
+            if (
+                not link.is_rehearsal
+                and load_linked_cluster(load_cluster(directory), link)
+                and load_authority(Path(link.directory)).start_time < cutoff_time
+            ):
                 print_line(
                     f"Sites refuse the generated certificates of {link.directory} too. Before they "
-                    f"move there, run `protoblend secrets rotate nodes --cluster {link.directory}`."
+                    "move there, run `protoblend secrets rotate nodes --use-clock --cluster "
+                    f"{link.directory}`."
                 )

@@ -53,15 +53,29 @@ def get_generations(chain: Sequence[x509.Certificate]) -> Generations:
     return Generations(required, presented, admitted or [None])
 
 
-def get_cutoff_time(certificate: x509.Certificate) -> int:
-    """Return the cutoff time that `certificate` announces, or 0 before the first rotation."""
-    names = (
+def list_dns_names(certificate: x509.Certificate) -> list[str]:
+    return [
         name
         for extension in certificate.extensions
         if isinstance(extension.value, x509.SubjectAlternativeName)
         for name in extension.value.get_values_for_type(x509.DNSName)
-    )
-    return max(map(parse_cutoff_name, names), default=0)
+    ]
+
+
+def get_cutoff_time(certificate: x509.Certificate) -> int:
+    """Return the cutoff time that `certificate` announces, or 0 before the first rotation."""
+    return max(map(parse_cutoff_name, list_dns_names(certificate)), default=0)
+
+
+def get_start_time(certificate: x509.Certificate) -> int:
+    return int(certificate.not_valid_before_utc.timestamp())
+
+
+def get_key_order(node_chain: bytes) -> tuple[int, int, bool]:
+    """Return a value that rises with each rotation and each of its passes. `node_chain` is PEM."""
+    chain = x509.load_pem_x509_certificates(node_chain)
+    is_final = not get_generations(chain).is_rotating
+    return get_start_time(chain[0]), get_cutoff_time(chain[0]), is_final
 
 
 def read_generations(bundle: NodeBundle) -> Generations:

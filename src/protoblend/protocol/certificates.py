@@ -1,4 +1,4 @@
-"""The alternative names that announce a cutoff time, a revoked start time or a generation."""
+"""The alternative names that announce a cutoff time, a revocation, a withdrawal or a generation."""
 
 import re
 from collections.abc import Iterable
@@ -26,6 +26,17 @@ def parse_revocation_names(names: Iterable[str]) -> dict[int, int]:
     """Return the cutoff time of each revoked start time."""
     pattern = re.compile(r"([0-9]{1,12})\.([0-9]{1,12})\.revoked\.invalid")
     return {int(match[1]): int(match[2]) for match in map(pattern.fullmatch, names) if match}
+
+
+def format_withdrawal_name(fingerprint: str) -> str:
+    """In a trusted CA's own certificate, it refuses the certificate with this SHA-256 in hex."""
+    return f"{fingerprint[:32]}.{fingerprint[32:]}.withdrawn.invalid"
+
+
+def parse_withdrawal_names(names: Iterable[str]) -> set[str]:
+    """Return the fingerprints."""
+    pattern = re.compile(r"([0-9a-f]{32})\.([0-9a-f]{32})\.withdrawn\.invalid")
+    return {match[1] + match[2] for match in map(pattern.fullmatch, names) if match}
 
 
 def format_revocation_key(issuer_name: str, start_time: int) -> str:

@@ -8,14 +8,20 @@ from pathlib import Path
 import msgspec
 from cryptography import x509
 
-from protoblend.config.node import NodeBundle
-from protoblend.protocol.admin import NodeKeys
-from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, sync_path, write_file
+from protoblend.config.generations import get_key_order
+from protoblend.config.key_pairs import load_public_key_pair
+from protoblend.config.node import ConfigError, NodeBundle
+from protoblend.protocol.admin import CertificateChange, KeyPair, NodeKeys
+from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, sync_path
+from protoblend.runtime.ownership import write_owned_file
 
 logger = logging.getLogger(__name__)
 
 # Where releases before 0.3.1 kept the keys of an unfinished installation.
 _PENDING_FILE = "pending-keys.json"
+
+# The content and the mode of each file.
+_Files = dict[Path, tuple[bytes, int]]
 
 
 def compute_key_id(certificate_pem: str) -> str:
@@ -42,59 +48,82 @@ def install_keys(bundle: NodeBundle, keys: NodeKeys) -> None:
 
     After an `OSError`, the bundle has its old keys.
     """
-    new_files = _list_new_files(bundle, keys)
+    pending_path = _get_pending_path(bundle, bundle.config.files.node_key)
+    _install_files(_list_new_files(bundle, keys), pending_path, keys)
+
+
+def install_server_pair(bundle: NodeBundle, pair: KeyPair) -> None:
+    """Like `install_keys`, for a server certificate from any CA."""
+    pending_path = _get_pending_path(bundle, bundle.config.files.server_key)
+    _install_files(_list_server_files(bundle, pair), pending_path, pair)
+
+
+def change_certificates(bundle: NodeBundle, change: CertificateChange) -> None:
+    """A certificate without a new key matches the present key, so one rename installs it."""
+    files = bundle.config.files
+    texts = {files.node_certificate: change.node_certificate}
+    if change.server_key:
+        install_server_pair(bundle, KeyPair(change.server_certificate, change.server_key))
+    else:
+        texts[files.server_certificate] = change.server_certificate
+    _replace_files(
+        {bundle.resolve_path(name): (t.encode(), PUBLIC_MODE) for name, t in texts.items() if t}
+    )
+
+
+def finish_installation(bundle: NodeBundle) -> None:
+    """Complete each interrupted installation, if there is one. A write failure is only logged.
+
+    The operator may have copied in later files since the interruption, and those stay.
+    """
+    files = bundle.config.files
+    server_path = _get_pending_path(bundle, files.server_key)
+    paths = bundle.directory / _PENDING_FILE, _get_pending_path(bundle, files.node_key), server_path
+    for path in filter(Path.exists, paths):
+        try:
+            if path != server_path:
+                keys = msgspec.json.decode(path.read_bytes(), type=NodeKeys)
+                present = bundle.resolve_path(files.node_certificate).read_bytes()
+                if get_key_order(present) <= get_key_order(keys.node.certificate.encode()):
+                    _replace_files(_list_new_files(bundle, keys))
+            elif not _has_matching_server_pair(bundle):
+                pair = msgspec.json.decode(path.read_bytes(), type=KeyPair)
+                _replace_files(_list_server_files(bundle, pair))
+            _delete_file(path)
+        except OSError as error:
+            logger.warning("Cannot install the keys in %s: %s", path, error)
+
+
+def _install_files(new_files: _Files, pending_path: Path, pending: NodeKeys | KeyPair) -> None:
     old_contents = {path: path.read_bytes() for path in new_files if path.exists()}
     if old_contents == {path: content for path, (content, _) in new_files.items()}:
         return
-    pending_path = _get_pending_path(bundle)
-    write_file(pending_path, msgspec.json.encode(keys))
+    write_owned_file(pending_path, msgspec.json.encode(pending))
     try:
         _replace_files(new_files)
     except OSError:
         for path, content in old_contents.items():
             if path.read_bytes() != content:
-                write_file(path, content, new_files[path][1])
-        _delete_pending_keys(bundle)
+                write_owned_file(path, content, new_files[path][1])
+        _delete_file(pending_path)
         raise
-    _delete_pending_keys(bundle)
+    _delete_file(pending_path)
 
 
-def finish_installation(bundle: NodeBundle) -> None:
-    """Complete an interrupted `install_keys`, if there is one. A write failure is only logged."""
-    for path in _list_pending_paths(bundle)[:1]:
-        keys = msgspec.json.decode(path.read_bytes(), type=NodeKeys)
-        try:
-            if not _has_later_keys(bundle, keys):
-                _replace_files(_list_new_files(bundle, keys))
-            _delete_pending_keys(bundle)
-        except OSError as error:
-            logger.warning("Cannot install the keys in %s: %s", path, error)
-
-
-def _get_pending_path(bundle: NodeBundle) -> Path:
+def _get_pending_path(bundle: NodeBundle, key_name: str) -> Path:
     """It is beside the key, because the rest of the bundle may be read-only."""
-    return bundle.resolve_path(f"{bundle.config.files.node_key}.pending")
+    return bundle.resolve_path(f"{key_name}.pending")
 
 
-def _list_pending_paths(bundle: NodeBundle) -> list[Path]:
-    paths = _get_pending_path(bundle), bundle.directory / _PENDING_FILE
-    return [path for path in paths if path.exists()]
+def _delete_file(path: Path) -> None:
+    path.unlink(missing_ok=True)
+    sync_path(path.parent)
 
 
-def _delete_pending_keys(bundle: NodeBundle) -> None:
-    for path in reversed(_list_pending_paths(bundle)):
-        path.unlink(missing_ok=True)
-        sync_path(path.parent)
-
-
-def _has_later_keys(bundle: NodeBundle, keys: NodeKeys) -> bool:
-    """The operator may have copied in the keys of a rotation that ran after the interruption."""
-    path = bundle.resolve_path(bundle.config.files.node_certificate)
-    present, pending = (
-        x509.load_pem_x509_certificate(content).not_valid_before_utc
-        for content in (path.read_bytes(), keys.node.certificate.encode())
-    )
-    return present > pending
+def _has_matching_server_pair(bundle: NodeBundle) -> bool:
+    with contextlib.suppress(ConfigError):
+        return bool(load_public_key_pair(bundle))
+    return False
 
 
 def _has_own_certificate(bundle: NodeBundle, generated_pem: str) -> bool:
@@ -103,25 +132,34 @@ def _has_own_certificate(bundle: NodeBundle, generated_pem: str) -> bool:
     return path.exists() and x509.load_pem_x509_certificate(path.read_bytes()).issuer != issuer
 
 
-def _list_new_files(bundle: NodeBundle, keys: NodeKeys) -> dict[Path, tuple[bytes, int]]:
-    """Return the content and the mode of each file that `keys` replace."""
+def _list_new_files(bundle: NodeBundle, keys: NodeKeys) -> _Files:
     files = bundle.config.files
-    pairs = [(keys.node, files.node_key, files.node_certificate)]
-    if not _has_own_certificate(bundle, keys.server.certificate):
-        pairs.insert(0, (keys.server, files.server_key, files.server_certificate))
-    new_files = {}
-    for pair, key_name, certificate_name in pairs:
-        new_files[bundle.resolve_path(key_name)] = pair.key.encode(), SECRET_MODE
-        new_files[bundle.resolve_path(certificate_name)] = pair.certificate.encode(), PUBLIC_MODE
-    return new_files
+    node_files = _list_pair_files(bundle, keys.node, files.node_key, files.node_certificate)
+    if _has_own_certificate(bundle, keys.server.certificate):
+        return node_files
+    return _list_server_files(bundle, keys.server) | node_files
 
 
-def _replace_files(new_files: dict[Path, tuple[bytes, int]]) -> None:
+def _list_server_files(bundle: NodeBundle, pair: KeyPair) -> _Files:
+    files = bundle.config.files
+    return _list_pair_files(bundle, pair, files.server_key, files.server_certificate)
+
+
+def _list_pair_files(
+    bundle: NodeBundle, pair: KeyPair, key_name: str, certificate_name: str
+) -> _Files:
+    return {
+        bundle.resolve_path(key_name): (pair.key.encode(), SECRET_MODE),
+        bundle.resolve_path(certificate_name): (pair.certificate.encode(), PUBLIC_MODE),
+    }
+
+
+def _replace_files(new_files: _Files) -> None:
     """Write all files before the first rename, so that a full or read-only disk replaces none."""
     staged_paths = {path: path.with_name(f".{path.name}.staged") for path in new_files}
     try:
         for path, (content, mode) in new_files.items():
-            write_file(staged_paths[path], content, mode)
+            write_owned_file(staged_paths[path], content, mode, path)
         for path, staged_path in staged_paths.items():
             staged_path.replace(path)
         for directory in {path.parent for path in new_files}:

@@ -14,7 +14,7 @@ from protoblend.config.node import load_node_bundle
 
 @pytest.fixture
 def directory(tmp_path, monkeypatch):
-    monkeypatch.setattr(commands, "call_cluster", lambda path, _: load_cluster(path))
+    monkeypatch.setattr(commands, "call_cluster", lambda path, _: (load_cluster(path), None))
     return create_cluster(tmp_path, ["a", "b", "c"], ["d"]).directory
 
 

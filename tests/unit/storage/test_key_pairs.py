@@ -10,7 +10,9 @@ from protoblend.admin.provisioning import bundles, certificates
 from protoblend.config.generations import Generations, create_generation
 from protoblend.config.node import NodeBundle, NodeFiles
 from protoblend.config.tls import NodeTls
+from protoblend.protocol.admin import KeyPair
 from protoblend.storage import key_pairs
+from tests.support.cluster import create_own_certificate
 
 
 @pytest.mark.parametrize("completed_write_count", range(1, 5))
@@ -22,9 +24,9 @@ def test_an_interrupted_installation_is_finished(tmp_path, monkeypatch, complete
         Generations(generation, [generation]),
     )
     keys = bundles.issue_node_keys(authority, cluster.config, cluster.nodes[0], generations)
-    writers = iter([key_pairs.write_file] * completed_write_count)
+    writers = iter([key_pairs.write_owned_file] * completed_write_count)
     with monkeypatch.context() as patch:
-        patch.setattr(key_pairs, "write_file", lambda *arguments: next(writers)(*arguments))
+        patch.setattr(key_pairs, "write_owned_file", lambda *arguments: next(writers)(*arguments))
         with pytest.raises(StopIteration):
             key_pairs.install_keys(bundle, keys)
     key_pairs.finish_installation(bundle)
@@ -49,12 +51,14 @@ def read_files(bundle):
 
 
 def fail_writes(monkeypatch, completed_write_count):
-    writers = iter([key_pairs.write_file] * completed_write_count)
+    writers = iter([key_pairs.write_owned_file] * completed_write_count)
 
     def fail_write(*arguments):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    monkeypatch.setattr(key_pairs, "write_file", lambda *items: next(writers, fail_write)(*items))
+    monkeypatch.setattr(
+        key_pairs, "write_owned_file", lambda *items: next(writers, fail_write)(*items)
+    )
 
 
 @pytest.mark.parametrize("completed_write_count", range(5))
@@ -102,6 +106,57 @@ def test_pending_keys_do_not_replace_those_of_a_later_rotation(cluster):
     assert read_files(bundle) == expected
 
 
+@pytest.mark.parametrize("completed_rename_count", range(2))
+@pytest.mark.parametrize("error", [KeyboardInterrupt, OSError])
+def test_an_interrupted_server_installation_leaves_a_matching_pair(
+    cluster, tmp_path, monkeypatch, completed_rename_count, error
+):
+    (bundle,), renames = (
+        bundles.list_bundles(cluster),
+        iter([Path.replace] * completed_rename_count),
+    )
+    old_files = read_files(bundle)
+    pair = KeyPair(
+        *(path.read_text() for path in create_own_certificate(tmp_path / "own", "host")[:2])
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            Path, "replace", lambda *paths: next(renames, Mock(side_effect=error))(*paths)
+        )
+        with pytest.raises(error):
+            key_pairs.install_server_pair(bundle, pair)
+    key_pairs.finish_installation(bundle)
+    new_files = {"server.pem": pair.certificate.encode(), "server.key": pair.key.encode()}
+    is_finished = error is KeyboardInterrupt and completed_rename_count == 1
+    assert read_files(bundle) == old_files | (new_files if is_finished else {})
+
+
+@pytest.mark.parametrize("completed_write_count", range(3))
+def test_a_failed_write_of_a_server_pair_changes_no_file(
+    cluster, monkeypatch, completed_write_count
+):
+    (bundle,), pair = bundles.list_bundles(cluster), issue_keys(cluster).server
+    expected = read_files(bundle)
+    fail_writes(monkeypatch, completed_write_count)
+    with pytest.raises(OSError, match="No space"):
+        key_pairs.install_server_pair(bundle, pair)
+    assert read_files(bundle) == expected
+
+
+def test_pending_keys_do_not_replace_those_of_a_later_pass(cluster):
+    (bundle,), authority = (
+        bundles.list_bundles(cluster),
+        certificates.load_authority(cluster.directory),
+    )
+    names = create_generation(), create_generation()
+    generations = Generations(names[1], names, names)
+    pending_keys = bundles.issue_node_keys(authority, cluster.config, cluster.nodes[0], generations)
+    expected = read_files(bundle)
+    (bundle.directory / "node.key.pending").write_bytes(msgspec.json.encode(pending_keys))
+    key_pairs.finish_installation(bundle)
+    assert read_files(bundle) == expected
+
+
 def test_only_the_directories_of_replaced_files_must_be_writable(cluster, tmp_path, monkeypatch):
     (bundle,) = bundles.list_bundles(cluster)
     own_directory = bundles.create_cluster(tmp_path / "own", ["host"]).directory / "node1"
@@ -116,6 +171,8 @@ def test_only_the_directories_of_replaced_files_must_be_writable(cluster, tmp_pa
     )
     bundle = NodeBundle(bundle.directory, msgspec.structs.replace(bundle.config, files=files))
     assert key_pairs.find_read_only_directory(bundle) is None
-    monkeypatch.setattr(key_pairs, "write_file", write_file := Mock(wraps=key_pairs.write_file))
+    monkeypatch.setattr(
+        key_pairs, "write_owned_file", write_file := Mock(wraps=key_pairs.write_owned_file)
+    )
     key_pairs.install_keys(bundle, issue_keys(cluster))
     assert {call.args[0].parent for call in write_file.call_args_list} == {key_directory}

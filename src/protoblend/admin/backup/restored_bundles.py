@@ -74,9 +74,10 @@ def write_restored_bundles(
     notes = _write_admin_token(sources, registry, directory)
     bundles.write_generation(directory, create_generation())
     old_bundles = [copies[0] for copies in old_nodes]
+    authority = certificates.load_restored_authority(directory)
     for node in config.nodes:
         node_config = _create_node_config(old_cluster, old_bundles, config, node)
-        bundles.write_bundle(directory, config, node_config)
+        bundles.write_bundle(authority, config, node_config)
     write_toml(directory / CLUSTER_CONFIG_FILE, config)
     cluster = load_cluster(directory)
     if needs_import:

@@ -14,7 +14,11 @@ from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.bundles import get_hosts
 from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.key_files import locate_key_files
-from protoblend.admin.provisioning.replacements import compute_fingerprint, read_replacements
+from protoblend.admin.provisioning.replacements import (
+    compute_fingerprint,
+    read_replacements,
+    record_installation,
+)
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import NodeBundle, NodeFiles
 from protoblend.runtime.files import write_file
@@ -65,6 +69,7 @@ def keep_own_certificates(
         names = DEFAULT_FILES.server_certificate, DEFAULT_FILES.server_key
         for name, path in zip(names, candidates[0], strict=True):
             write_file(cluster.directory / node.name / name, path.read_bytes())
+        record_installation(cluster.directory / node.name)
     has_own_ca = cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate
     if not missing_names or not (own_pairs or has_own_ca):
         return []

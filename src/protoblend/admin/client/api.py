@@ -13,14 +13,16 @@ from urllib.parse import urlencode
 import msgspec
 
 from protoblend.admin.client.saved_registry import REGISTRY_FILE, save_registry
-from protoblend.admin.client.transport import AdminTransport
+from protoblend.admin.client.transport import AdminTransport, Target
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.admin import (
     CA_SIGNATURE_HEADER,
     AuditEntry,
+    CertificateChange,
     ChangeRevision,
     ClusterVersions,
     Cohort,
+    KeyEpoch,
     NewOperator,
     NodeAddress,
     NodeKeys,
@@ -109,21 +111,14 @@ class AdminClient:
             body = await self._transport.request_once(
                 node, "GET", "/v1/admin/status", None, timeout_seconds, timeout_seconds
             )
-        return self._decode_status(body)
+        return msgspec.json.decode(body, type=NodeStatus)
 
     async def get_balancer_status(self, url: str, timeout_seconds: float = 1.5) -> NodeStatus:
         """Return the view of the node that the balancer at `url` chooses, in one attempt."""
         body = await self._transport.request_once(
             url, "GET", "/v1/admin/status", None, timeout_seconds, timeout_seconds
         )
-        return self._decode_status(body, url)
-
-    def _decode_status(self, body: bytes, balancer_url: str | None = None) -> NodeStatus:
-        status = msgspec.json.decode(body, type=NodeStatus)
-        # The status of release 0.3.0 has no `unix_time`.
-        response_time = self._transport.response_times.get(balancer_url or status.name)
-        status.unix_time = status.unix_time or response_time
-        return status
+        return msgspec.json.decode(body, type=NodeStatus)
 
     async def get_settings(self) -> RoundSettings:
         body = await self._transport.request("GET", "/v1/admin/settings")
@@ -207,9 +202,7 @@ class AdminClient:
     async def finish_rotation(self, rotated_for: str) -> None:
         """Call this once the tokens that were issued with `rotated_for` are saved."""
         path = _add_query("/v1/admin/site-rotations", rotated_for=rotated_for)
-        # A node of 0.3.0 lacks the route.
-        with _suppress_problem(ErrorCode.NOT_FOUND):
-            await self._transport.request("DELETE", path)
+        await self._transport.request("DELETE", path)
 
     async def delete_sites(self, site_ids: Iterable[str]) -> SiteDeletion:
         """Delete sites, and return when retention ends the last of their data.
@@ -265,10 +258,13 @@ class AdminClient:
         await self._send_change("POST", "/v1/admin/secrets/sites")
         await self.save_registry()
 
-    async def get_node_key_state(self, node: NodeAddress) -> NodeKeyState:
+    async def get_node_key_state(self, node: Target) -> NodeKeyState:
         path, headers = "/v1/admin/secrets/node", self._create_key_headers(node)
         body = await self._transport.request_once(node, "GET", path, headers=headers)
-        return msgspec.json.decode(body, type=NodeKeyState)
+        try:
+            return msgspec.json.decode(body, type=NodeKeyState)
+        except msgspec.ValidationError:
+            raise _create_release_error() from None
 
     async def set_node_keys(self, node: NodeAddress, keys: NodeKeys) -> None:
         """Refused if the node's key is not the one in `expected_key_ids`."""
@@ -280,8 +276,16 @@ class AdminClient:
         headers = self._create_key_headers(node)
         await self._transport.request("PUT", path, keys, nodes=[node], headers=headers)
 
-    def _create_key_headers(self, node: NodeAddress) -> dict[str, str]:
-        signature = self.ca_signatures.get(node.name)
+    async def reserve_start_time(self, start_time: int) -> None:
+        """Record the start time of a rotation's certificates. Refused unless it is the highest."""
+        await self._send_change("PUT", "/v1/admin/secrets/epoch", KeyEpoch(start_time))
+
+    async def change_certificates(self, node: NodeAddress, change: CertificateChange) -> None:
+        """Return once every front end of `node` serves the new certificate."""
+        await self._transport.request("PUT", "/v1/admin/certificates", change, nodes=[node])
+
+    def _create_key_headers(self, node: Target) -> dict[str, str]:
+        signature = None if isinstance(node, str) else self.ca_signatures.get(node.name)
         return {CA_SIGNATURE_HEADER: signature} if signature else {}
 
     async def list_audit_entries(self) -> list[AuditEntry]:
@@ -433,27 +437,21 @@ class AdminClient:
 
     async def _get_revision(self) -> int | None:
         """The node that answers has a quorum, and gets the next request first."""
-        # A node of 0.3.0 lacks the route.
         with _suppress_problem(ErrorCode.NOT_FOUND):
             body = await self._transport.request("GET", "/v1/admin/revision")
             return msgspec.json.decode(body, type=ChangeRevision).revision
-        await self.get_settings()
-        # It also ignores `CLUSTER_HEADER`.
-        body = await self._transport.request("GET", "/v1/admin/status")
-        cluster_id = msgspec.json.decode(body, type=dict[str, object]).get("cluster_id")
-        if cluster_id not in (None, self.cluster.config.cluster_id):
-            raise ProblemError(
-                ErrorCode.WRONG_CLUSTER,
-                f"the node that answers belongs to cluster {cluster_id}, not to the one in "
-                f"{self.cluster.directory}",
-            )
-        return None
+        raise _create_release_error()
 
     async def _list_unknown_sites(self, site_ids: list[str]) -> list[str]:
         prefix = os.path.commonprefix(site_ids)  # noqa: RUF071 - these are not paths
         sites = await self.list_sites(SiteFilter(prefix=prefix))
         known_ids = {site.site_id for site in sites}
         return [site_id for site_id in site_ids if site_id not in known_ids]
+
+
+def _create_release_error() -> ProblemError:
+    detail = "a node runs a release before 0.3.1; upgrade it to 0.3.1 first"
+    return ProblemError(ErrorCode.CHANGE_REFUSED, detail)
 
 
 @contextlib.contextmanager

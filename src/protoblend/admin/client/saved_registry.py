@@ -6,7 +6,7 @@ import msgspec
 
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.registry import Registry
-from protoblend.runtime.files import write_file
+from protoblend.runtime.ownership import write_owned_file
 
 REGISTRY_FILE = "registry.snapshot"
 
@@ -20,7 +20,7 @@ class SavedRegistry(Registry):
 def save_registry(directory: Path, snapshot: bytes) -> None:
     """Save the registry of the encoded `ClusterState`, whose format version it keeps."""
     registry = msgspec.msgpack.decode(snapshot, type=SavedRegistry)
-    write_file(directory / REGISTRY_FILE, msgspec.msgpack.encode(registry))
+    write_owned_file(directory / REGISTRY_FILE, msgspec.msgpack.encode(registry))
 
 
 def load_saved_registry(directory: Path) -> SavedRegistry | None:

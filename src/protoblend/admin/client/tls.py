@@ -10,14 +10,16 @@ from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.cutoffs import CUTOFF_FILE, Cutoffs, read_cutoff_times
 from protoblend.config.node import ConfigError
 from protoblend.protocol.admin import NodeAddress
-from protoblend.runtime.files import PUBLIC_MODE, write_file
+from protoblend.runtime.files import PUBLIC_MODE
+from protoblend.runtime.ownership import write_owned_file
+from protoblend.site.client.tls import create_ssl_context
 
 
 def create_client_context(cluster: Cluster) -> ssl.SSLContext:
     try:
-        return ssl.create_default_context(cafile=cluster.ca_path)
-    except OSError as error:
-        raise ConfigError(f"cannot load CA certificates from {cluster.ca_path}: {error}") from None
+        return create_ssl_context(cluster.ca_path)
+    except ValueError as error:
+        raise ConfigError(str(error)) from None
 
 
 def get_certificate_name(cluster: Cluster, node: NodeAddress) -> str | None:
@@ -31,4 +33,4 @@ def save_cutoff_times(directory: Path, times: dict[str, int]) -> None:
     saved = read_cutoff_times(directory)
     if later := {name: time for name, time in times.items() if time > saved.get(name, 0)}:
         content = msgspec.toml.encode(Cutoffs(times=saved | later))
-        write_file(directory / CUTOFF_FILE, content, PUBLIC_MODE)
+        write_owned_file(directory / CUTOFF_FILE, content, PUBLIC_MODE)

@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import time
 from collections.abc import Mapping, Sequence
-from email.utils import mktime_tz, parsedate_tz
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -23,6 +22,7 @@ from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 from protoblend.site.client.cutoffs import CutoffConnector, OutdatedCertificateError
+from protoblend.site.client.tls import update_date_check
 
 _CONNECT_TIMEOUT_SECONDS = 1.5
 _RETRY_DELAY_SECONDS = 0.25
@@ -51,14 +51,13 @@ class AdminTransport:
         # A balancer comes second, for an operator who cannot reach the nodes themselves.
         self._targets: list[Target] = [nodes[0], *cluster.balancer_urls, *nodes[1:]]
         self._retry_seconds = retry_seconds
-        # By node name or balancer URL, the Unix time of the last successful response's `Date`.
-        self.response_times: dict[str, float] = {}
+        self._context = create_client_context(cluster)
         self._cutoff_times = read_cutoff_times(cluster.directory)
         self._session = aiohttp.ClientSession(
             connector=CutoffConnector(
                 self._cutoff_times,
                 outdated_names,
-                ssl=create_client_context(cluster),
+                ssl=self._context,
                 force_close=True,
             ),
             headers={
@@ -140,6 +139,7 @@ class AdminTransport:
         """Return one node's or balancer's response body. Raises `ProblemError`."""
         url = node if isinstance(node, str) else self._cluster.get_direct_url(node)
         start_time = time.monotonic()
+        update_date_check(self._context)
         name = None if isinstance(node, str) else get_certificate_name(self._cluster, node)
 
         async def send_request(certificate_name: str | None) -> aiohttp.ClientResponse:
@@ -186,8 +186,6 @@ class AdminTransport:
             raise UnavailableError(f"the connection failed: {error}") from None
         if response.status >= 300:
             raise _convert_refusal(response.status, body)
-        if date := parsedate_tz(response.headers.get("Date", "")):
-            self.response_times[node if isinstance(node, str) else node.name] = mktime_tz(date)
         return body
 
 

@@ -44,7 +44,8 @@ from protoblend.config.node import (
 from protoblend.protocol.admin import NodeAddress, NodeKeys
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.tokens import compute_verifier, create_operator_token
-from protoblend.runtime.files import PUBLIC_MODE, write_file
+from protoblend.runtime.files import PUBLIC_MODE
+from protoblend.runtime.ownership import copy_owner, write_owned_file
 
 AGGREGATOR_COUNTS = (1, 3, 5, 7)
 # A cluster directory has `token.secret` only if it was created for feature level 1.
@@ -80,11 +81,11 @@ def create_cluster(
         if (directory / name).exists():
             raise AdminError(f"{directory / name} already exists; choose a new cluster directory")
     directory.mkdir(parents=True, exist_ok=True)
-    certificates.create_authority(directory)
+    authority = certificates.create_authority(directory)
     write_generation(directory, create_generation())
-    write_file(directory / DEFAULT_FILES.admin_token, create_operator_token().encode())
+    write_owned_file(directory / DEFAULT_FILES.admin_token, create_operator_token().encode())
     for node_config in node_configs:
-        write_bundle(directory, config, node_config)
+        write_bundle(authority, config, node_config)
     write_toml(directory / CLUSTER_CONFIG_FILE, config)
     return load_cluster(directory)
 
@@ -158,12 +159,13 @@ def find_etcd() -> str:
 
 
 def write_bundle(
-    cluster_directory: Path, cluster_config: ClusterConfig, config: NodeConfig
+    authority: certificates.CertificateAuthority, cluster_config: ClusterConfig, config: NodeConfig
 ) -> None:
     """Write everything that one node needs. The CA's key is not part of it."""
-    authority = certificates.load_authority(cluster_directory)
+    cluster_directory = authority.directory
     directory = cluster_directory / config.node.name
     directory.mkdir(mode=0o700)
+    copy_owner(directory, directory)
     files = config.files
     certificates.write_certificates(directory / files.ca_certificate, [authority.certificate])
     generation_path = cluster_directory / _GENERATION_FILE
@@ -174,8 +176,8 @@ def write_bundle(
         (keys.node, files.node_key, files.node_certificate),
         (keys.server, files.server_key, files.server_certificate),
     ):
-        write_file(directory / key_name, pair.key.encode())
-        write_file(directory / certificate_name, pair.certificate.encode(), PUBLIC_MODE)
+        write_owned_file(directory / key_name, pair.key.encode())
+        write_owned_file(directory / certificate_name, pair.certificate.encode(), PUBLIC_MODE)
     _write_admin_verifier(cluster_directory, directory)
     write_toml(directory / NODE_CONFIG_FILE, config)
 
@@ -185,13 +187,15 @@ def write_restore_snapshot(cluster: Cluster, snapshot: bytes) -> None:
     digest = hashlib.sha256(snapshot).hexdigest()
     for bundle in list_bundles(cluster):
         if bundle.config.node.role == "aggregator":
-            write_file(bundle.directory / DEFAULT_FILES.data_directory / RESTORE_FILE, snapshot)
+            write_owned_file(
+                bundle.directory / DEFAULT_FILES.data_directory / RESTORE_FILE, snapshot
+            )
             config = msgspec.structs.replace(bundle.config, snapshot_digest=digest)
             write_toml(bundle.directory / NODE_CONFIG_FILE, config)
 
 
 def write_generation(cluster_directory: Path, generation: str) -> None:
-    write_file(cluster_directory / _GENERATION_FILE, generation.encode())
+    write_owned_file(cluster_directory / _GENERATION_FILE, generation.encode())
 
 
 def issue_node_keys(
@@ -217,7 +221,7 @@ def list_server_names(config: ClusterConfig, node: NodeAddress) -> list[str]:
 
 def _write_admin_verifier(cluster_directory: Path, bundle_directory: Path) -> None:
     token = read_token(cluster_directory / DEFAULT_FILES.admin_token)
-    write_file(
+    write_owned_file(
         bundle_directory / ADMIN_VERIFIER_FILE, compute_verifier(token.encode()).hex().encode()
     )
 
@@ -226,7 +230,7 @@ def copy_bundle_secrets(cluster: Cluster) -> None:
     """Give each bundle the secrets with which its node imports the tokens of feature level 1."""
     for bundle in list_bundles(cluster):
         for name in _LEVEL_1_SECRET_FILES:
-            write_file(bundle.directory / name, (cluster.directory / name).read_bytes())
+            write_owned_file(bundle.directory / name, (cluster.directory / name).read_bytes())
         (bundle.directory / ADMIN_VERIFIER_FILE).unlink()
 
 

@@ -1,6 +1,6 @@
-"""The start times of the certificates that a cluster directory has issued.
+"""The start times that a cluster directory has used without a record in the commit log.
 
-A rotation's cutoff time must follow them, also if its clock is slow and their files are elsewhere.
+They are those of release 0.3.1, and of rotations. The next rotation's start time follows them.
 """
 
 from collections.abc import Iterable
@@ -11,7 +11,7 @@ import msgspec
 
 from protoblend.config.cutoffs import CertificateTime
 from protoblend.config.node import ConfigError, load_toml
-from protoblend.runtime.files import write_file
+from protoblend.runtime.ownership import write_owned_file
 
 ISSUED_FILE = "certificates.issued"
 
@@ -34,4 +34,4 @@ def record_start_times(directory: Path, start_times: Iterable[int]) -> None:
     saved = read_start_times(directory)
     if (merged := saved.union(start_times)) != saved:
         content = msgspec.toml.encode(IssuedCertificates(start_times=sorted(merged)))
-        write_file(directory / ISSUED_FILE, content)
+        write_owned_file(directory / ISSUED_FILE, content)

@@ -12,7 +12,13 @@ A rotation stops once another has replaced a key, and so is an interrupted one t
 """
 
 import asyncio
+import contextlib
+import time
 from collections.abc import Callable
+from dataclasses import replace
+from urllib.parse import urlsplit
+
+from cryptography import x509
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.status import (
@@ -24,23 +30,40 @@ from protoblend.admin.client.status import (
 from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles, certificates
+from protoblend.admin.provisioning.cluster_keys import (
+    ClusterKeys,
+    fetch_cluster_keys,
+    fetch_key_states,
+)
+from protoblend.admin.provisioning.handshakes import fetch_served_certificate
+from protoblend.admin.provisioning.issued import record_start_times
 from protoblend.admin.provisioning.key_files import UNCONFIRMED_KEYS_FILE, locate_key_files
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS
+from protoblend.admin.provisioning.replacements import compute_fingerprint, read_replacements
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.ca_signatures import create_ca_signature
 from protoblend.config.cluster import DEFAULT_FILES
 from protoblend.config.generations import Generations, create_generation
+from protoblend.config.node import NodeBundle
 from protoblend.protocol.admin import NodeAddress, NodeKeys, NodeKeyState
-from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.errors import ProblemError
 from protoblend.runtime.files import write_file
 from protoblend.storage.key_pairs import compute_key_id, install_keys
 
+# A node that does not answer for this long counts as one that was down at the start.
+MAX_SILENCE_SECONDS = 30.0
 
-async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -> list[str]:
-    """Return the nodes that took no keys. Only their bundles in the cluster directory change."""
-    cluster = client.cluster
-    authority = certificates.load_authority(cluster.directory)
-    status = await collect_status(client)
+
+async def rotate_node_keys(
+    client: AdminClient, report: Callable[[str], None], *, uses_clock: bool = False
+) -> list[str]:
+    """Return the nodes that took no keys. Only their bundles in the cluster directory change.
+
+    With `uses_clock`, the cutoff time also follows the certificates of other clusters of this CA.
+    """
+    cluster, client.expected_key_ids = client.cluster, {}
+    cluster_keys = await fetch_cluster_keys(client)
+    status = cluster_keys.status
     require_listed_nodes(cluster, status)
     nodes = [node for node in cluster.nodes if node.name not in status.removed_names]
     for name in (node.name for node in cluster.nodes if node not in nodes):
@@ -50,34 +73,37 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
         for bundle in bundles.list_bundles(cluster)
         if bundle.config.node.name not in status.removed_names
     }
-    paths = (
-        item.resolve_path(item.config.files.node_certificate) for item in local_bundles.values()
-    )
-    authority = authority.prepare_cutoff(paths, status.unix_time or 0)
-    cutoff_times = authority.list_next_cutoffs()
-    client.ca_signatures = {
-        node.name: create_ca_signature(
-            authority.key, cluster.config.cluster_id, node.name, authority.next_cutoff_time
-        )
-        for node in map(cluster.get_node, client.outdated_names)
-    }
+    # The signature needs only a time above the cutoff until the rotation's own time is known.
+    _sign_for_outdated_nodes(client, cluster_keys.load_authority().start_time + 1)
     client.removed_names = sorted({*status.removed_names, *cluster.config.removed_node_names})
-    client.expected_key_ids = {}
-    states = await _collect_key_states(client, nodes)
+    states = cluster_keys.states = await fetch_key_states(client, nodes)
     _require_answers(client, nodes, states)
-    client.expected_key_ids = {name: item.key_id for name, item in states.items() if item.key_id}
+    client.expected_key_ids = {name: item.key_id for name, item in states.items()}
     ready_names = set(filter(status.is_ready, states))
     healthy_names = ready_names - {node.name for node in status.nodes if node.disk_failure}
     # The rotation goes on without any other node that cannot take its keys.
     required_names = {*healthy_names, *client.outdated_names}
     _require_writable_keys([states[name] for name in sorted(required_names)])
+    authority = cluster_keys.load_authority()
+    if uses_clock:
+        authority = authority.advance_start_time(
+            authority.issue_time + certificates.RESTORE_MARGIN_SECONDS
+        )
+    authority = authority.prepare_cutoff(cluster_keys.epoch)
+    cutoff_times = authority.list_next_cutoffs()
+    withdrawn = await _list_withdrawn_fingerprints(cluster_keys, list(local_bundles.values()))
+    # A later rotation must follow this start time, also if it reaches no node that has it.
+    if cluster_keys.epoch is not None:
+        await client.reserve_start_time(authority.start_time)
+    record_start_times(cluster.directory, [authority.start_time])
+    _sign_for_outdated_nodes(client, authority.start_time)
     new_generation = create_generation()
     # A node that missed a rotation is not ready, and its generation may be a stolen one.
     admitted = [*(states[name].generation for name in ready_names), new_generation]
     old_names = (
         name
         for state in states.values()
-        for name in (state.generation, *(state.admitted_generations or ()))
+        for name in (state.generation, *state.admitted_generations)
         if name
     )
     presented = [*dict.fromkeys(old_names), new_generation]
@@ -90,7 +116,7 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
             if node.name in required_names or not _has_majority(nodes, states):
                 raise
             # Raises if another rotation caused the refusal.
-            await _collect_key_states(client, [node])
+            await fetch_key_states(client, [node])
             ready_names.discard(node.name)
             report(f"Continuing without {node.name}: {error.detail}")
         else:
@@ -108,7 +134,22 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
             if node.name in states and not cluster.config.is_local:
                 (bundle.directory / UNCONFIRMED_KEYS_FILE).unlink(missing_ok=True)
 
+    answer_times = dict.fromkeys(states, time.monotonic())
+
+    def skip_silent_nodes(status: ClusterStatus) -> None:
+        for name in list(states):
+            if name not in (*status.silent_aggregators, *status.silent_workers):
+                answer_times[name] = time.monotonic()
+            elif (
+                name in ready_names and time.monotonic() - answer_times[name] > MAX_SILENCE_SECONDS
+            ):
+                del states[name]
+                ready_names.discard(name)
+                _require_answers(client, nodes, states)
+                report(f"Continuing without {name}: no answer for {MAX_SILENCE_SECONDS:g} s.")
+
     def are_nodes_ready(status: ClusterStatus) -> bool:
+        skip_silent_nodes(status)
         return all(map(status.is_ready, ready_names))
 
     def may_continue(status: ClusterStatus) -> bool:
@@ -123,7 +164,7 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
         goal = "the nodes are ready with their new keys"
         # With the leader last, a pass costs one election.
         for node in sorted(nodes, key=lambda node: node.name in leader_names):
-            await _collect_key_states(client, [other for other in nodes if other.name in states])
+            await fetch_key_states(client, [other for other in nodes if other.name in states])
             keys = bundles.issue_node_keys(
                 authority, cluster.config, node, choose_generations(node.name)
             )
@@ -139,15 +180,43 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
     await replace_keys(authority, keep_requirement)
     bundles.write_generation(cluster.directory, new_generation)
     save_cutoff_times(cluster.directory, cutoff_times)
-    authority = certificates.load_authority(cluster.directory)
+    authority = replace(cluster_keys.load_authority(), start_time=authority.start_time)
     ca_paths = {cluster.ca_path, cluster.directory / DEFAULT_FILES.ca_certificate}
-    certificates.publish_cutoff_time(authority, ca_paths)
+    certificates.publish_cutoff_time(authority, ca_paths, withdrawn)
     report("Making the nodes refuse the old keys...")
     await replace_keys(authority, lambda _: Generations(new_generation, presented, admitted))
     # If no node was ready, pass 2 has finished the rotation, and `ca_signatures` have expired.
     if admitted != [new_generation]:
         await replace_keys(authority, lambda _: Generations(new_generation, presented))
     return [node.name for node in nodes if node.name not in states]
+
+
+def _sign_for_outdated_nodes(client: AdminClient, cutoff_time: int) -> None:
+    key, cluster = certificates.load_authority(client.cluster.directory).key, client.cluster
+    client.ca_signatures = {
+        node.name: create_ca_signature(key, cluster.config.cluster_id, node.name, cutoff_time)
+        for node in map(cluster.get_node, client.outdated_names)
+    }
+
+
+async def _list_withdrawn_fingerprints(keys: ClusterKeys, bundles: list[NodeBundle]) -> set[str]:
+    """Return the certificates that `certificates install` has replaced, and that nothing serves."""
+    if not (replacements := read_replacements(keys.cluster.directory)):
+        return set()
+    texts = [state.server_certificate for state in keys.states.values()]
+    used = [x509.load_pem_x509_certificate(text.encode()) for text in filter(None, texts)]
+    for bundle in bundles:
+        state = keys.states.get(bundle.config.node.name)
+        if not (state and state.server_certificate):
+            with contextlib.suppress(AdminError, OSError):
+                path = bundle.resolve_path(bundle.config.files.server_certificate)
+                used += certificates.load_certificates(path)[:1]
+    # A proxy may answer at a public URL, and a node may not have its bundle's files yet.
+    addresses = {(url.hostname or "", url.port or 443) for url in map(urlsplit, keys.cluster.urls)}
+    addresses.update((node.host, node.port) for node in keys.cluster.nodes)
+    calls = (asyncio.to_thread(fetch_served_certificate, *address) for address in addresses)
+    used += filter(None, await asyncio.gather(*calls))
+    return {item.fingerprint for item in replacements} - set(map(compute_fingerprint, used))
 
 
 def _may_skipped_node_lead(
@@ -162,32 +231,6 @@ def _may_skipped_node_lead(
         and states.keys().isdisjoint(status.silent_aggregators)
         and not any(node.is_etcd_leader and node.name in states for node in status.nodes)
     )
-
-
-async def _collect_key_states(
-    client: AdminClient, nodes: list[NodeAddress]
-) -> dict[str, NodeKeyState]:
-    """Return the state of each node that answers, or raise `AdminError` for an unexpected one."""
-    states = {}
-
-    async def collect_state(node: NodeAddress) -> None:
-        try:
-            state = await client.get_node_key_state(node)
-        except ProblemError as error:
-            if error.code == ErrorCode.UNAVAILABLE:
-                return
-            raise
-        if state.name != node.name:
-            raise AdminError(f"the address of {node.name} answers as {state.name}")
-        if state.key_id not in (None, client.expected_key_ids.get(node.name, state.key_id)):
-            raise AdminError(
-                f"another rotation has replaced the keys of {node.name}; repeat this one unless "
-                "the other succeeds"
-            )
-        states[node.name] = state
-
-    await asyncio.gather(*map(collect_state, nodes))
-    return states
 
 
 def _require_answers(

@@ -1,6 +1,5 @@
 """Adds, removes and replaces the nodes of a running cluster."""
 
-import asyncio
 import contextlib
 import fcntl
 import shutil
@@ -30,15 +29,15 @@ from protoblend.admin.provisioning.bundles import (
     write_bundle,
     write_generation,
 )
-from protoblend.admin.provisioning.certificates import require_valid_start_time
+from protoblend.admin.provisioning.certificates import CertificateAuthority, load_authority
+from protoblend.admin.provisioning.cluster_keys import fetch_cluster_keys
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.admin.provisioning.renewal import renew_certificates
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.commit_log.state import MIN_VOTER_COUNT
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
 from protoblend.protocol.admin import NodeAddress, Role
-from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.errors import ErrorCode, ProblemError
 
 # A change of aggregators first copies every retained upload.
 CHANGE_TIMEOUT_SECONDS = 3600.0
@@ -47,42 +46,28 @@ _REPLACED_PREFIX = "replaced-"
 _JOINING_FILE = "joining"
 
 
-async def prepare_addition(client: AdminClient) -> Cluster:
-    """Return the cluster, with the removals and the generation that other directories have made."""
+async def prepare_addition(client: AdminClient) -> tuple[Cluster, CertificateAuthority]:
+    """Return the cluster and its CA, with the removals and rotations of other directories."""
     cluster = client.cluster
-    read_status = require_quorum_without if cluster.config.is_local else collect_status
-    status = await read_status(client)
-    require_listed_nodes(cluster, status)
-    require_valid_start_time(status.unix_time)
-    if generation := await _fetch_generation(client, status):
+    if cluster.config.is_local:
+        await require_quorum_without(client)
+    keys = await fetch_cluster_keys(client)
+    keys.require_answer()
+    require_listed_nodes(cluster, keys.status)
+    authority = keys.load_authority()
+    if generation := keys.get_generation():
         write_generation(cluster.directory, generation)
     names = cluster.config.removed_node_names
-    missing_names = set(status.removed_names) - {*names, *(node.name for node in cluster.nodes)}
-    return update_cluster(cluster, removed_node_names=[*names, *sorted(missing_names)])
-
-
-async def _fetch_generation(client: AdminClient, status: ClusterStatus) -> str | None:
-    """Raises `AdminError` if the nodes use several, because a new bundle has only one."""
-    generations: set[str | None] = set()
-
-    async def collect_generations(node: NodeAddress) -> None:
-        # An operator may reach the nodes only through a load balancer.
-        with contextlib.suppress(UnavailableError):
-            state = await client.get_node_key_state(node)
-            generations.update([state.generation, *(state.admitted_generations or ())])
-
-    ready_nodes = [node for node in client.cluster.nodes if status.is_ready(node.name)]
-    await asyncio.gather(*map(collect_generations, ready_nodes))
-    if len(generations) > 1 or (not generations and status.has_unfinished_rotation):
-        raise AdminError(
-            "a rotation of the node keys is unfinished; run `protoblend secrets rotate nodes`, "
-            "and then add the node"
-        )
-    return next(iter(generations), None)
+    missing_names = set(keys.status.removed_names) - {*names, *(n.name for n in cluster.nodes)}
+    return update_cluster(cluster, removed_node_names=[*names, *sorted(missing_names)]), authority
 
 
 def add_node(
-    cluster: Cluster, role: Role, host: str | None = None, public_url: str | None = None
+    cluster: Cluster,
+    role: Role,
+    host: str | None = None,
+    public_url: str | None = None,
+    authority: CertificateAuthority | None = None,
 ) -> NodeAddress:
     """Write a new node's bundle. The node joins by itself when it starts."""
     if cluster.config.commit_log == "sqlite":
@@ -106,7 +91,9 @@ def add_node(
     options = read_node_options(cluster)
     _discard_unlisted_bundle(cluster, node)
     write_bundle(
-        cluster.directory, cluster.config, create_node_config(cluster.config, node, options)
+        authority or load_authority(cluster.directory),
+        cluster.config,
+        create_node_config(cluster.config, node, options),
     )
     (cluster.get_bundle_directory(node.name) / _JOINING_FILE).touch()
     cluster = update_cluster(cluster, nodes=[*cluster.nodes, node])
@@ -160,24 +147,22 @@ def _discard_unlisted_bundle(cluster: Cluster, node: NodeAddress) -> None:
     shutil.rmtree(directory)
 
 
-def change_public_url(cluster: Cluster, names: Sequence[str], url: str) -> list[Path]:
-    """Give the nodes `names` (default: all) the public URL `url`. Return the changed files."""
+def change_public_url(cluster: Cluster, names: Sequence[str], url: str) -> Cluster:
+    """Give the nodes `names` (default: all) the public URL `url`. A renewal must follow."""
     selected = [cluster.get_node(name) for name in names] or cluster.nodes
     nodes = {n.name: set_public_url(n, url) if n in selected else n for n in cluster.nodes}
     # Sites that still have an earlier URL must be able to verify it.
     old_names = [get_hosts(node)[-1] for node in selected if node.public_url]
     extra_names = list(dict.fromkeys([*(cluster.config.extra_names or ()), *old_names]))
     cluster = update_cluster(cluster, nodes=list(nodes.values()), extra_names=extra_names or None)
-    paths = []
     for bundle in list_bundles(cluster):
         config = bundle.config
         aggregators = [nodes.get(other.name, other) for other in config.aggregators]
-        paths.append(bundle.directory / NODE_CONFIG_FILE)
         write_toml(
-            paths[-1],
+            bundle.directory / NODE_CONFIG_FILE,
             msgspec.structs.replace(config, node=nodes[config.node.name], aggregators=aggregators),
         )
-    return paths + renew_certificates(cluster)
+    return cluster
 
 
 async def start_local_node(client: AdminClient, name: str) -> None:

@@ -11,7 +11,7 @@ from protoblend.config.cluster import DEFAULT_FILES, Cluster, read_token
 from protoblend.protocol.admin import SiteFilter
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.tokens import ADMIN_NAME, create_operator_token
-from protoblend.runtime.files import write_file
+from protoblend.runtime.ownership import write_owned_file
 
 _NEXT_TOKEN_FILE = f"{DEFAULT_FILES.admin_token}.next"
 
@@ -32,7 +32,7 @@ async def rotate_admin_token(client: AdminClient) -> None:
     next_path = cluster.directory / _NEXT_TOKEN_FILE
     if next_path.exists():
         next_path.rename(f"{next_path}.{secrets.token_hex(8)}")
-    write_file(next_path, token.encode())
+    write_owned_file(next_path, token.encode())
     saved_paths = sorted(cluster.directory.glob(f"{_NEXT_TOKEN_FILE}*"), reverse=True)
     # The new token comes last. It is the valid one if a response was lost.
     for current_token in [cluster.admin_token, *map(read_token, saved_paths)]:
@@ -43,7 +43,7 @@ async def rotate_admin_token(client: AdminClient) -> None:
         except ProblemError as error:
             if error.code != ErrorCode.UNAUTHORIZED or current_token == token:
                 raise
-    write_file(cluster.directory / DEFAULT_FILES.admin_token, token.encode())
+    write_owned_file(cluster.directory / DEFAULT_FILES.admin_token, token.encode())
     for path in saved_paths:
         path.unlink()
     delete_bundle_secrets(cluster)

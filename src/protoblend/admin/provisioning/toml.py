@@ -5,11 +5,14 @@ from pathlib import Path
 import msgspec
 import tomli_w
 
-from protoblend.runtime.files import PUBLIC_MODE, write_file
+from protoblend.runtime.files import PUBLIC_MODE
+from protoblend.runtime.ownership import write_owned_file
 
 
 def write_toml(path: Path, config: msgspec.Struct) -> None:
-    write_file(path, tomli_w.dumps(_drop_nulls(msgspec.to_builtins(config))).encode(), PUBLIC_MODE)
+    write_owned_file(
+        path, tomli_w.dumps(_drop_nulls(msgspec.to_builtins(config))).encode(), PUBLIC_MODE
+    )
 
 
 def _drop_nulls(table: dict[str, object]) -> dict[str, object]:

@@ -2,10 +2,12 @@
 
 A certificate can announce a cutoff time in an alternative name, which its CA has signed. A client
 that has seen it refuses that CA's certificates that start earlier. It can also revoke the later
-start times that a fast clock gave to replaced certificates. See journal/certificate-cutoff.md.
+start times that a fast clock gave to replaced certificates. A trusted CA's own certificate can
+withdraw certificates of any CA by their fingerprints. See journal/certificate-cutoff.md.
 """
 
 import contextlib
+import hashlib
 import ssl
 import time
 import weakref
@@ -20,6 +22,7 @@ from protoblend.protocol.certificates import (
     format_revocation_key,
     parse_cutoff_name,
     parse_revocation_names,
+    parse_withdrawal_names,
 )
 from protoblend.site.client.tls import (
     is_date_check_suspended,
@@ -41,6 +44,7 @@ class _ServerCertificate(NamedTuple):
     cutoff_time: int
     revocations: dict[int, int]
     is_node_certificate: bool
+    withdrawn_fingerprints: set[str]
 
 
 class CutoffConnector(aiohttp.TCPConnector):
@@ -55,11 +59,13 @@ class CutoffConnector(aiohttp.TCPConnector):
         self._exempt_names = exempt_names
         self._context: ssl.SSLContext = options["ssl"]
         self._certificates = weakref.WeakKeyDictionary[object, _ServerCertificate]()
+        self._withdrawn_fingerprints: set[str] = set()
         # The CA's own certificate announces the cutoff time to a client that has met no node yet.
         # The context of the package truststore cannot list its certificates.
         with contextlib.suppress(NotImplementedError):
             for fields in self._context.get_ca_certs():
-                self._raise_cutoff_time(_parse_certificate(fields))
+                self._raise_cutoff_time(authority := _parse_certificate(fields))
+                self._withdrawn_fingerprints |= authority.withdrawn_fingerprints
 
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
         was_suspended = is_date_check_suspended(self._context)
@@ -84,6 +90,12 @@ class CutoffConnector(aiohttp.TCPConnector):
             if was_suspended or is_date_check_suspended(self._context):
                 for issuer in list_issuers(transport.get_extra_info("ssl_object")):
                     _check_expiry(_parse_certificate(issuer))
+            if self._withdrawn_fingerprints:
+                content = transport.get_extra_info("ssl_object").getpeercert(True)
+                if hashlib.sha256(content).hexdigest() in self._withdrawn_fingerprints:
+                    raise OutdatedCertificateError(
+                        "its certificate was replaced before the last rotation of node keys"
+                    )
             self._certificates[connection.protocol] = _parse_certificate(fields)
         return self._certificates[connection.protocol]
 
@@ -131,4 +143,5 @@ def _parse_certificate(fields: dict[str, Any]) -> _ServerCertificate:
         max(map(parse_cutoff_name, names), default=0),
         parse_revocation_names(names),
         any(name.endswith(GENERATION_SUFFIX) for name in names),
+        parse_withdrawal_names(names),
     )

@@ -21,7 +21,10 @@ class _SiteContext(ssl.SSLContext):
 
 
 def create_ssl_context(ca_path: str | PathLike[str]) -> ssl.SSLContext:
-    """Return a context that trusts only the certificates in `ca_path`. Clients can share it."""
+    """Return a context that trusts only the certificates in `ca_path`. Clients can share it.
+
+    The commands use it too. The flags of `ssl.create_default_context` depend on Python's version.
+    """
     context = _SiteContext(ssl.PROTOCOL_TLS_CLIENT)
     try:
         context.load_verify_locations(ca_path)

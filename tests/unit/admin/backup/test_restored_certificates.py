@@ -11,18 +11,18 @@ from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.nodes import change_public_url
-from protoblend.admin.provisioning.renewal import install_certificate, issue_balancer_certificate
+from protoblend.admin.provisioning.renewal import issue_balancer_certificate
 from protoblend.config.cluster import load_cluster
 from protoblend.config.generations import get_cutoff_time
 from protoblend.config.node import ConfigError, NodeFiles, load_node_bundle
 from tests.cluster.test_refused_keys import set_node_options
+from tests.support.certificates import install_files
 from tests.support.cluster import create_own_certificate
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def install_own_certificate(prod, directory, host="127.0.0.1"):
     paths = create_own_certificate(directory, host)
-    install_certificate(load_cluster(prod.directory), [], *paths)
+    install_files(load_cluster(prod.directory), *paths)
     set_node_options(prod.directory / "node1", max_poll_seconds=20.0)
     return paths[0].read_bytes()
 
@@ -83,11 +83,11 @@ def test_an_outdated_ca_file_gets_the_cutoff_time_of_the_backup(prod, tmp_path):
     install_own_certificate(prod, tmp_path / "own")
     directory = create_operator_directory(prod, tmp_path / "operator")
     authority = certificates.load_authority(prod.directory).prepare_cutoff()
-    save_cutoff_times(prod.directory, {authority.name: authority.next_cutoff_time})
+    save_cutoff_times(prod.directory, {authority.name: authority.start_time})
     restore_cluster(prod, tmp_path / "new", cluster_directory=directory)
     for name in ("ca.pem", "trusted.pem"):
         certificate = certificates.load_certificates(tmp_path / "new" / name)[0]
-        assert get_cutoff_time(certificate) == authority.next_cutoff_time
+        assert get_cutoff_time(certificate) == authority.start_time
 
 
 def test_a_directory_from_before_the_installation_does_not_supersede_the_backup(prod, tmp_path):
@@ -108,8 +108,8 @@ def test_a_replaced_certificate_does_not_return_from_the_backup(prod, tmp_path, 
         load_cluster(prod.directory),
         tmp_path / "pair.pem",
     )
-    issue_balancer_certificate(cluster, ["127.0.0.1"], path)
-    install_certificate(cluster, [], path, path, prod.directory / "ca.pem")
+    issue_balancer_certificate(certificates.load_authority(prod.directory), ["127.0.0.1"], path)
+    install_files(cluster, path, path, prod.directory / "ca.pem")
     prod.stop()
     restore_backup(backup, tmp_path / "new", RestoreOptions(cluster_directory=prod.directory))
     assert (tmp_path / "new/node1/server.pem").read_bytes() != certificate
@@ -156,7 +156,6 @@ def test_a_survivors_certificate_replaces_an_expired_or_generated_one(
 
 def test_a_damaged_record_of_issued_certificates_blocks_only_a_rotation(prod, tmp_path):
     (prod.directory / "certificates.issued").write_bytes(b"\xff\0")
-    issue_balancer_certificate(prod.cluster, ["127.0.0.1"], tmp_path / "balancer.pem")
     cluster = restore_cluster(prod, tmp_path / "new").cluster
     with pytest.raises(ConfigError, match="from a backup, or delete it"):
         certificates.load_authority(cluster.directory).prepare_cutoff()
@@ -181,13 +180,13 @@ def test_a_restore_keeps_the_latest_installation_of_a_successor(
 ):
     first, second = (create_own_certificate(tmp_path / name, "127.0.0.1") for name in "ab")
     for paths in (first, second):
-        install_certificate(load_cluster(prod.directory), [], *paths)
+        install_files(load_cluster(prod.directory), *paths)
     backup = prod.create_backup()
     prod.stop()
     successor = machine.restore_backup(backup, prod)
     installations = [first, second] if is_installed_again else [first]
     for paths in installations:
-        install_certificate(load_cluster(successor.directory), [], *paths)
+        install_files(load_cluster(successor.directory), *paths)
     successor.stop()
     restored = machine.restore_backup(backup, prod)
     expected = installations[-1][0].read_bytes()
@@ -201,23 +200,21 @@ def test_a_damaged_record_of_replacements_blocks_no_installation_or_restore(prod
     assert_node_is_kept(restore_cluster(prod, tmp_path / "new").cluster, certificate)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="restore_reinstalls_withdrawn_certificate: a replacement by hand leaves no record",
-)
-def test_a_certificate_that_was_replaced_by_hand_does_not_return(machine, prod, tmp_path):
-    certificate = install_own_certificate(prod, tmp_path / "first")
+@pytest.mark.parametrize("is_replaced_in_successor", [False, True])
+def test_a_certificate_that_was_replaced_by_hand_does_not_return(
+    machine, prod, tmp_path, is_replaced_in_successor
+):
+    install_own_certificate(prod, tmp_path / "first")
     backup = prod.create_backup()
     prod.stop()
     successor = machine.restore_backup(backup, prod)
     chain_path, key_path, _ = create_own_certificate(tmp_path / "second", "127.0.0.1")
-    shutil.copy(chain_path, successor.directory / "node1/server.pem")
-    shutil.copy(key_path, successor.directory / "node1/server.key")
+    directory = (successor if is_replaced_in_successor else prod).directory
+    shutil.copy(chain_path, directory / "node1/server.pem")
+    shutil.copy(key_path, directory / "node1/server.key")
     successor.stop()
     restored = machine.restore_backup(backup, prod)
-    with check_promise():
-        assert (restored.directory / "node1/server.pem").read_bytes() != certificate
+    assert (restored.directory / "node1/server.pem").read_bytes() == chain_path.read_bytes()
 
 
 @pytest.mark.parametrize("is_renewed_on_machine", [False, True])
@@ -230,7 +227,7 @@ def test_a_recovery_keeps_a_renewed_certificate(prod, tmp_path, is_renewed_on_ma
         shutil.copy(paths[0], survivor / "server.pem")
         shutil.copy(paths[1], survivor / "server.key")
     else:
-        install_certificate(load_cluster(prod.directory), [], *paths)
+        install_files(load_cluster(prod.directory), *paths)
     old_cluster = load_cluster(prod.directory)
     result = recover_cluster(old_cluster, [survivor], tmp_path / "new", None, trusts_tokens=True)
     assert_node_is_kept(result.cluster, paths[0].read_bytes())

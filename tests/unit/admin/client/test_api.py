@@ -102,12 +102,9 @@ async def test_stopped_cluster_names_every_node(cluster):
 
 @pytest.mark.parametrize("revision", [7, None])
 async def test_a_rotation_goes_to_a_node_with_a_quorum(cluster, revision):
-    """With `revision` None, the nodes lack that route, as those of release 0.3.0 do."""
     queries = []
 
     async def handle_request(request):
-        if request.path == "/v1/admin/revision" and revision is None:
-            return create_problem(ErrorCode.NOT_FOUND)
         if request.url.port == cluster.nodes[1].port:
             return create_problem(ErrorCode.UNAVAILABLE)
         if request.method == "POST":
@@ -120,18 +117,20 @@ async def test_a_rotation_goes_to_a_node_with_a_quorum(cluster, revision):
     assert queries == [revision and str(revision)]
 
 
-async def test_no_change_is_sent_to_another_cluster_of_release_0_3_0(cluster):
+async def test_no_change_is_sent_to_a_node_of_release_0_3_0(cluster):
     methods = set()
 
     async def handle_request(request):
         methods.add(request.method)
         if request.path == "/v1/admin/revision":
             return create_problem(ErrorCode.NOT_FOUND)
-        return web.json_response({"cluster_id": "other"} if "status" in request.path else {})
+        return web.json_response({"name": "node1", "generation": None, "feature_level": 3})
 
     async with serve_nodes(cluster, handle_request, uses_revisions=True) as client:
-        with pytest.raises(ProblemError, match="belongs to cluster other"):
+        with pytest.raises(ProblemError, match=r"upgrade it to 0\.3\.1 first"):
             await client.change_sites(["bus-1"], "revoke")
+        with pytest.raises(ProblemError, match=r"upgrade it to 0\.3\.1 first"):
+            await client.get_node_key_state(cluster.nodes[1])
     assert methods == {"GET"}
 
 

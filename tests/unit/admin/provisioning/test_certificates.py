@@ -1,3 +1,4 @@
+import os
 import subprocess
 import time
 
@@ -11,11 +12,11 @@ from protoblend.admin.provisioning.certificates import load_certificates
 from protoblend.admin.provisioning.nodes import add_node
 from protoblend.admin.provisioning.renewal import (
     add_extra_names,
-    install_certificate,
     renew_certificates,
 )
 from protoblend.config.cluster import load_cluster
 from protoblend.config.node import load_node_bundle
+from tests.support.certificates import install_files
 from tests.support.cluster import create_own_certificate
 
 
@@ -59,7 +60,7 @@ def test_renewal_keeps_the_keys(cluster):
 
 def test_own_certificate_is_trusted_by_clients_only_and_survives_renewal(cluster, tmp_path):
     chain_path, key_path, ca_path = create_own_certificate(tmp_path / "own", "a.example")
-    install_certificate(cluster, [], chain_path, key_path, ca_path)
+    install_files(cluster, chain_path, key_path, ca_path)
     assert [path.name for path in renew_certificates(cluster)] == ["node.pem"]
     assert (cluster.directory / "node1/server.pem").read_bytes() == chain_path.read_bytes()
     assert ca_path.read_bytes() in load_cluster(cluster.directory).ca_path.read_bytes()
@@ -77,8 +78,20 @@ def test_unusable_own_certificate_changes_nothing(cluster, tmp_path):
         ((key_path, key_path, ca_path), "holds no PEM certificate"),
     ]:
         with pytest.raises(AdminError, match=message):
-            install_certificate(cluster, [], *paths)
+            install_files(cluster, *paths)
     assert {path: path.read_bytes() for path in cluster.directory.rglob("*.*")} == contents
+
+
+def test_files_that_root_writes_keep_the_owner_of_their_directory(cluster, tmp_path, monkeypatch):
+    if os.geteuid() == 0:
+        subprocess.run(["chown", "-R", "65534:65534", cluster.directory], check=True)
+    expected = cluster.directory.stat()
+    paths = create_own_certificate(tmp_path / "own", "a.example")
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    install_files(cluster, *paths)
+    renew_certificates(load_cluster(cluster.directory))
+    statuses = [path.stat() for path in cluster.directory.rglob("*")]
+    assert {(item.st_uid, item.st_gid) for item in statuses} == {(expected.st_uid, expected.st_gid)}
 
 
 def test_a_balancer_and_extra_names_are_in_every_server_certificate(tmp_path):

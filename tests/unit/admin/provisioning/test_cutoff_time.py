@@ -1,28 +1,83 @@
-"""A rotation's cutoff follows the certificates that it replaces, whatever the operator's clock."""
+"""A rotation's cutoff follows the certificates that it replaces, whatever the clocks say."""
 
-from datetime import UTC, datetime, timedelta
-from types import SimpleNamespace
+import random
+import time
 
 import pytest
 
+from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
-from protoblend.admin.provisioning.bundles import create_cluster
+from protoblend.admin.provisioning.certificates import load_authority
+from protoblend.config.generations import get_start_time
+from protoblend.protocol.admin import KeyEpoch
+from tests.support.certificates import DAY_SECONDS, set_released_clock
 
 
-def prepare_cutoff(directory, monkeypatch, clock_lag):
-    create_cluster(directory, ["a", "b", "c"], [])
-    slow_time = datetime.now(UTC) - clock_lag
-    monkeypatch.setattr(certificates, "datetime", SimpleNamespace(now=lambda zone: slow_time))
-    return certificates.load_authority(directory).prepare_cutoff(directory.glob("*/node.pem"))
+@pytest.fixture
+def directory(tmp_path):
+    return certificates.create_authority(tmp_path).directory
 
 
-def test_a_slow_clock_leaves_no_replaced_certificate_valid(tmp_path, monkeypatch):
-    authority = prepare_cutoff(tmp_path / "cluster", monkeypatch, timedelta(hours=1))
-    replaced = certificates.load_certificates(tmp_path / "cluster/node3/node.pem")[0]
-    assert authority.next_cutoff_time > replaced.not_valid_before_utc.timestamp()
+def issue_certificate(authority):
+    key = certificates.generate_key()
+    return authority.issue_certificate(key, "node1", [], certificates.SERVER_USAGES)
 
 
-def test_certificates_that_have_not_started_stop_a_rotation(tmp_path, monkeypatch):
-    with pytest.raises(AdminError, match="clock"):
-        prepare_cutoff(tmp_path / "cluster", monkeypatch, timedelta(days=8))
+@pytest.mark.parametrize("seed", range(3))
+def test_no_clock_issues_a_future_certificate_or_one_that_outlives_a_rotation(directory, seed):
+    generator, epoch, start_times = random.Random(seed), KeyEpoch(), []
+    for _ in range(40):
+        offset_days = generator.choice([-6, -0.01, 0, 0.04, 8, 30, 3650])
+        authority = load_authority(directory, time.time() + offset_days * DAY_SECONDS)
+        if generator.random() < 0.3:
+            authority = authority.prepare_cutoff(epoch)
+            assert authority.start_time > max(start_times, default=0)
+            epoch = KeyEpoch(authority.start_time)
+            save_cutoff_times(directory, authority.list_next_cutoffs())
+        start_times.append(get_start_time(issue_certificate(authority)))
+        assert load_authority(directory).cutoff_time <= start_times[-1] < time.time()
+
+
+def test_a_cutoff_follows_a_reserved_start_time_that_no_certificate_shows(directory):
+    authority = load_authority(directory)
+    epoch = KeyEpoch(authority.start_time + 5)
+    assert authority.prepare_cutoff(epoch).start_time == epoch.start_time + 1
+
+
+def test_the_epoch_comes_only_from_certificates_of_the_same_ca(directory, tmp_path_factory):
+    other = certificates.create_authority(tmp_path_factory.mktemp("other"))
+    own, foreign = (
+        issue_certificate(set_released_clock(item, offset_days, is_recorded=False))
+        for item, offset_days in ((load_authority(directory), 1), (other, 2))
+    )
+    assert load_authority(directory, None, [own, foreign]).start_time == get_start_time(own)
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_the_first_cutoff_after_an_upgrade_follows_the_released_certificates(
+    directory, is_recorded
+):
+    """Without a record, that needs a clock at the upgrade that was not behind the issuer's."""
+    released = set_released_clock(load_authority(directory), 1, is_recorded=is_recorded)
+    upgrade_time = time.time() + (0 if is_recorded else DAY_SECONDS)
+    authority = load_authority(directory, upgrade_time + 30 * DAY_SECONDS)
+    start_time = authority.prepare_cutoff(KeyEpoch(unrecorded_until=upgrade_time)).start_time
+    assert released.start_time < start_time < time.time()
+
+
+def test_a_fast_clock_at_the_upgrade_does_not_delay_a_later_rotation(directory):
+    epoch = KeyEpoch(unrecorded_until=time.time() + 30 * DAY_SECONDS)
+    assert load_authority(directory).prepare_cutoff(epoch).start_time < time.time()
+
+
+def test_a_future_cutoff_time_of_an_earlier_release_stops_a_rotation(directory):
+    name = load_authority(directory).name
+    save_cutoff_times(directory, {name: int(time.time()) + 23 * DAY_SECONDS})
+    with pytest.raises(AdminError, match="wait until then, or create a new cluster"):
+        load_authority(directory).prepare_cutoff(KeyEpoch())
+
+
+def test_a_clock_that_would_issue_an_expired_certificate_is_refused(directory):
+    with pytest.raises(AdminError, match="correct the clock"):
+        issue_certificate(load_authority(directory, 1.0))

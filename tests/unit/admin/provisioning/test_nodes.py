@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from protoblend.admin.errors import AdminError
-from protoblend.admin.provisioning import nodes, restart
+from protoblend.admin.provisioning import cluster_keys, nodes, restart
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.config.cluster import load_cluster
 from protoblend.config.node import load_node_bundle
@@ -116,12 +116,14 @@ async def test_a_removal_keeps_a_node_that_was_added_meanwhile(cluster, monkeypa
 @pytest.mark.parametrize("admitted", [["old"], ["old", "new"]])
 @pytest.mark.parametrize("name", ["node1", "node3", "worker1"])
 async def test_an_add_is_refused_during_a_key_rotation(cluster, monkeypatch, name, admitted):
-    states = {node.name: NodeKeyState(node.name, "new", 4, ["new"]) for node in cluster.nodes}
-    unfinished = {name: NodeKeyState(name, "old", 4, admitted)}
-    client = AsyncMock(cluster=cluster)
+    states = {
+        node.name: NodeKeyState(node.name, "new", 4, ["new"], "key") for node in cluster.nodes
+    }
+    unfinished = {name: NodeKeyState(name, "old", 4, admitted, "key")}
+    client = AsyncMock(cluster=cluster, expected_key_ids={})
     client.get_node_key_state.side_effect = lambda node: (states | unfinished)[node.name]
     status = Mock(removed_names=[], unix_time=None)
-    monkeypatch.setattr(nodes, "collect_status", AsyncMock(return_value=status))
+    monkeypatch.setattr(cluster_keys, "collect_status_with_retries", AsyncMock(return_value=status))
     monkeypatch.setattr(nodes, "require_listed_nodes", Mock())
     with pytest.raises(AdminError, match="protoblend secrets rotate nodes"):
         await nodes.prepare_addition(client)

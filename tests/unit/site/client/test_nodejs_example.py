@@ -5,7 +5,6 @@ import json
 import os
 import socket
 import subprocess
-from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -15,6 +14,7 @@ from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.provisioning import certificates
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 from protoblend.protocol.uploads import encode_upload
+from tests.support.certificates import set_released_clock
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN, answer_with, never_answer
 
@@ -80,9 +80,7 @@ async def test_nodejs_example_survives_failures_and_a_lost_outbox(cluster, uploa
 
 
 @pytest.mark.parametrize("start_days", [-7, 23])
-def test_nodejs_example_refuses_a_certificate_from_before_a_rotation(
-    tmp_path, monkeypatch, start_days
-):
+def test_nodejs_example_refuses_a_certificate_from_before_a_rotation(tmp_path, start_days):
     old_authority = certificates.create_authority(tmp_path)
     key = certificates.create_key(tmp_path / "server.key")
 
@@ -90,9 +88,7 @@ def test_nodejs_example_refuses_a_certificate_from_before_a_rotation(
         certificate = authority.issue_certificate(key, "mock", [], certificates.SERVER_USAGES)
         certificates.write_certificates(tmp_path / name, [certificate])
 
-    with monkeypatch.context() as patch:
-        patch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", timedelta(days=-start_days))
-        write_certificate(old_authority, "old.pem")
+    write_certificate(set_released_clock(old_authority, start_days + 7), "old.pem")
     save_cutoff_times(tmp_path, old_authority.prepare_cutoff().list_next_cutoffs())
     write_certificate(certificates.load_authority(tmp_path), "new.pem")
     script = f"""

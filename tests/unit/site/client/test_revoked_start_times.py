@@ -1,43 +1,36 @@
 """Which certificates a site accepts after a rotation has revoked a start time in the future."""
 
 import shutil
-from datetime import UTC, datetime, timedelta
-from types import SimpleNamespace
+from dataclasses import replace
 
 import pytest
 
 from protoblend import ClusterUnavailableError, create_upload
 from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.provisioning import certificates
+from tests.support.certificates import set_released_clock, write_server_pair
 from tests.support.mock_cluster import MockCluster
 
 
 @pytest.fixture
-def directory(tmp_path, monkeypatch):
+def directory(tmp_path):
     """Each subdirectory has a server's pair, and the `ca.pem` of the time of its issue."""
-    now = datetime.now(UTC)
 
-    def issue_pair(name, authority, clock_offset_days=0):
-        (path := tmp_path / name).mkdir()
-        shutil.copy(tmp_path / "ca.pem", path)
-        key = certificates.create_key(path / "server.key")
-        clock_time = now + timedelta(days=clock_offset_days)
-        clock = SimpleNamespace(now=lambda _: clock_time, fromtimestamp=datetime.fromtimestamp)
-        with monkeypatch.context() as patch:
-            patch.setattr(certificates, "datetime", clock)
-            certificate = authority.issue_certificate(key, name, [], certificates.SERVER_USAGES)
-        certificates.write_certificates(path / "server.pem", [certificate])
+    def issue_pair(name, authority, clock_offset_days=None):
+        if clock_offset_days is not None:
+            authority = set_released_clock(authority, clock_offset_days)
+        shutil.copy(tmp_path / "ca.pem", write_server_pair(tmp_path / name, authority))
 
     old = certificates.create_authority(tmp_path)
     issue_pair("replaced", old, 30)
     prepared = old.prepare_cutoff()
     cutoff_times = prepared.list_next_cutoffs()
-    issue_pair("first-pass", prepared, 0.01)
+    issue_pair("first-pass", prepared)
     save_cutoff_times(tmp_path, cutoff_times)
     new = certificates.load_authority(tmp_path)
     certificates.publish_cutoff_time(new, [tmp_path / "ca.pem"])
     issue_pair("current", new)
-    issue_pair("renewed-at-the-revoked-time", new, 30)
+    issue_pair("renewed-at-the-revoked-time", replace(new, start_time=min(new.revocations)))
     issue_pair("restored-from-an-older-backup", old, 1)
     return tmp_path
 

@@ -11,6 +11,7 @@ from protoblend import ClusterUnavailableError, create_ssl_context
 from protoblend.admin.provisioning import certificates
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.messages import OWNERS_HEADER
+from tests.support.certificates import set_released_clock
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
     MockCluster,
@@ -102,9 +103,9 @@ async def test_clock_before_a_renewal_connects_but_refuses_expired_and_foreign_c
     create_client, cluster, tmp_path, monkeypatch
 ):
     def create_cluster(start_days, end_days):
-        monkeypatch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", timedelta(days=-start_days))
+        issuer = set_released_clock(authority, start_days + 7)
         monkeypatch.setattr(certificates, "CERTIFICATE_LIFETIME", timedelta(days=end_days))
-        certificate = authority.issue_certificate(key, "mock", [], certificates.SERVER_USAGES)
+        certificate = issuer.issue_certificate(key, "mock", [], certificates.SERVER_USAGES)
         certificates.write_certificates(tmp_path / "server.pem", [certificate])
         return MockCluster(tmp_path)
 

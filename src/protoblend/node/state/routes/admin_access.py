@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
@@ -10,14 +11,20 @@ from cryptography import x509
 from protoblend.commit_log.commands import RecordAudit, RecordKeys
 from protoblend.commit_log.key_record import format_exclusions
 from protoblend.config.generations import get_generations, read_generations
-from protoblend.config.node import NodeBundle
+from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.config.tls import NodeTls
 from protoblend.node.http.operations import Operation
 from protoblend.node.state.access.issuer import Issuer
-from protoblend.node.state.access.node_keys import validate_keys
+from protoblend.node.state.access.node_keys import (
+    read_certificates,
+    validate_certificate_change,
+    validate_keys,
+)
 from protoblend.node.state.routes import context
 from protoblend.protocol.admin import (
     AuditEntry,
+    CertificateChange,
+    KeyEpoch,
     NewOperator,
     NodeKeys,
     NodeKeyState,
@@ -31,6 +38,7 @@ from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 from protoblend.runtime.tasks import iterate_batches, spawn_task
 from protoblend.storage.key_pairs import (
+    change_certificates,
     compute_key_id,
     find_read_only_directory,
     install_keys,
@@ -136,13 +144,14 @@ class AccessRoutes:
 
     @Operation(
         "GET /v1/admin/secrets/node",
-        "Get the certificate generation that this node requires of other nodes",
+        "Get this node's certificates, their generation and the cluster's key epoch",
         {200: NodeKeyState},
         needs_quorum=False,
         accepts_ca_signature=True,
     )
     async def get_node_key_state(self, request: web.Request) -> web.Response:
         state = self._follower.current_state if self._follower.failure is None else None
+        has_record = state is not None and state.feature_level >= RecordKeys.feature_level
         generations = read_generations(self._bundle)
         read_only_directory = find_read_only_directory(self._bundle)
         key_state = NodeKeyState(
@@ -152,8 +161,51 @@ class AccessRoutes:
             list(filter(None, generations.admitted)),
             read_key_id(self._bundle),
             str(read_only_directory) if read_only_directory else None,
+            read_certificates(self._bundle, self._bundle.config.files.node_certificate),
+            read_certificates(self._bundle, self._bundle.config.files.server_certificate),
+            state.key_record.epoch if state and has_record else None,
         )
         return context.create_response(request, key_state)
+
+    @Operation(
+        "PUT /v1/admin/secrets/epoch",
+        "Reserve a later start time for the certificates of a rotation",
+        {204: None},
+        request=KeyEpoch,
+        query=context.CHANGE_QUERY,
+        errors=context.CHANGE_ERRORS,
+    )
+    async def reserve_start_time(self, request: web.Request) -> web.Response:
+        start_time = (await context.read_message(request, KeyEpoch)).start_time
+        if start_time > time.time():
+            detail = f"start_time is {start_time}, which this node's clock has not reached"
+            raise ProblemError(ErrorCode.INVALID_PARAMETER, detail)
+        await self._issuer.committer.commit_change(
+            request[context.CHANGE], lambda _: (RecordKeys(start_time=start_time), None)
+        )
+        return web.Response(status=204)
+
+    @Operation(
+        "PUT /v1/admin/certificates",
+        "Replace this node's certificates, with a signature of the cluster's CA",
+        {204: None},
+        request=CertificateChange,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+        needs_quorum=False,
+    )
+    async def change_certificates(self, request: web.Request) -> web.Response:
+        """Needs no quorum, because nodes with expired node certificates have none."""
+        change = await context.read_message(request, CertificateChange)
+
+        async def replace_certificates() -> None:
+            validate_certificate_change(self._bundle, change)
+            action = "certificates install" if change.server_key else "certificates renew"
+            audit = context.create_audit_entry(request, action, self._bundle.config.node.name)
+            with contextlib.suppress(ProblemError):
+                await self._follower.submit(RecordAudit(audit=audit))
+            await asyncio.to_thread(change_certificates, self._bundle, change)
+
+        return await self._change_files(replace_certificates)
 
     @Operation(
         "PUT /v1/admin/secrets/node",
@@ -168,10 +220,14 @@ class AccessRoutes:
     async def set_node_keys(self, request: web.Request) -> web.Response:
         """Needs no quorum, because a node with outdated keys cannot reach the commit log."""
         keys = await context.read_message(request, NodeKeys)
+        return await self._change_files(lambda: self._install_keys(request, keys))
+
+    async def _change_files(self, write_files: Callable[[], Awaitable[None]]) -> web.Response:
+        """Return once the node and its front ends use the files."""
         try:
             async with asyncio.timeout(_KEY_TIMEOUT_SECONDS):
                 await self._key_lock.acquire()
-                await asyncio.shield(spawn_task(self._replace_keys(request, keys)))
+                await asyncio.shield(spawn_task(self._write_and_reload(write_files)))
         except TimeoutError:
             raise UnavailableError(
                 f"node {self._bundle.config.node.name} did not install the keys within "
@@ -179,23 +235,27 @@ class AccessRoutes:
             ) from None
         return web.Response(status=204)
 
-    async def _replace_keys(self, request: web.Request, keys: NodeKeys) -> None:
+    async def _write_and_reload(self, write_files: Callable[[], Awaitable[None]]) -> None:
         """Releases `_key_lock`. It outlives its request, because a write cannot be cancelled."""
         try:
-            validate_keys(self._bundle, keys)
-            expected_ids = request.query.get("key_id"), compute_key_id(keys.node.certificate)
-            if "key_id" in request.query and read_key_id(self._bundle) not in expected_ids:
-                raise ProblemError(
-                    ErrorCode.CHANGE_REFUSED,
-                    f"another rotation has replaced the keys of {self._bundle.config.node.name}; "
-                    "repeat this one unless the other succeeds",
-                )
-            await self._install_keys(request, keys)
+            await write_files()
+            self._tls.reload_changed_files()
+        except (OSError, ConfigError) as error:
+            detail = f"node {self._bundle.config.node.name} cannot write its bundle: {error}"
+            raise ProblemError(ErrorCode.CHANGE_REFUSED, detail) from None
         finally:
             self._key_lock.release()
         await asyncio.gather(self._reload_front_ends(), asyncio.sleep(_SUPERVISION_DELAY_SECONDS))
 
     async def _install_keys(self, request: web.Request, keys: NodeKeys) -> None:
+        validate_keys(self._bundle, keys)
+        expected_ids = request.query.get("key_id"), compute_key_id(keys.node.certificate)
+        if "key_id" in request.query and read_key_id(self._bundle) not in expected_ids:
+            raise ProblemError(
+                ErrorCode.CHANGE_REFUSED,
+                f"another rotation has replaced the keys of {self._bundle.config.node.name}; "
+                "repeat this one unless the other succeeds",
+            )
         chain = x509.load_pem_x509_certificates(keys.node.certificate.encode())
         removed_names = request.query.get("removed_names", "").split()
         for name in removed_names:
@@ -213,12 +273,7 @@ class AccessRoutes:
             else:
                 command = RecordKeys(refused_node_names=removed_names, audit=audit)
                 await self._follower.submit(command)
-        try:
-            await asyncio.to_thread(install_keys, self._bundle, keys)
-        except OSError as error:
-            detail = f"node {self._bundle.config.node.name} cannot write its bundle: {error}"
-            raise ProblemError(ErrorCode.CHANGE_REFUSED, detail) from None
-        self._tls.reload_changed_files()
+        await asyncio.to_thread(install_keys, self._bundle, keys)
 
     @Operation("GET /v1/admin/audit", "List who changed what and when", {200: list[AuditEntry]})
     async def list_audit_entries(self, request: web.Request) -> web.StreamResponse:

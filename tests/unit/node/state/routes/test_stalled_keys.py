@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from protoblend.commit_log.commands import FEATURE_LEVEL
 from protoblend.node.state.routes import admin_access
 from protoblend.protocol.errors import UnavailableError
 
@@ -25,7 +26,8 @@ async def test_a_stalled_installation_times_out_and_finishes_later(monkeypatch):
     for name, value in replacements.items():
         monkeypatch.setattr(admin_access, name, value)
     reload_front_ends = AsyncMock(side_effect=is_reloaded.set)
-    routes = admin_access.AccessRoutes(Mock(), Mock(), reload_front_ends, AsyncMock(), None, None)
+    follower = AsyncMock(state=Mock(feature_level=FEATURE_LEVEL))
+    routes = admin_access.AccessRoutes(Mock(), Mock(), reload_front_ends, follower, None, None)
     try:
         for _ in range(2):
             with pytest.raises(UnavailableError, match="did not install the keys"):

@@ -1,0 +1,68 @@
+# Key epochs: start times that no command's clock chooses
+
+**Problem.** A client refuses a replaced key by [its certificate's start time](certificate-cutoff.md). Release 0.3.1
+took that time from the clock of the command that issued the certificate, and recorded it in that command's copy of
+the cluster directory. Four expected failures had this cause, and each earlier fix had added a rule about clocks:
+
+| Case | In 0.3.1 |
+|---|---|
+| `fast_clock_renewal` | A fast clock wrote certificates that had not started |
+| `rotation_keeps_future_certificate` | Such a certificate from another directory outlived a rotation |
+| `shared_fast_clock_rotation_locks_out` | A rotation under one fast clock put the cutoff into the future, for good |
+| `rotation_during_move` | The old cluster's cutoff passed the start of the new cluster's certificates |
+
+**Options.** Only the chosen one was built. The others were compared on these four cases.
+
+| Option | Fixes | Verdict |
+|---|---|---|
+| Start times from the nodes' clocks | The first two | The nodes' clocks can share an error, and both clusters of a move have the right time |
+| A signed epoch number in a new name | All, for new sites | Sites of 0.3.1 compare only start times, so they would miss every rotation |
+| Serial numbers in the log, as a revocation list | The second | It also needs a new rule in each site, and a record of every certificate |
+| The cluster's clock minus 90 days, recorded in the log | All, up to 90 days of error or of a move | A clock in the wrong year still locks out every site. It keeps a validity period below 820 days |
+| **The start time is the epoch number** | All | Chosen |
+
+All certificates between two rotations share one start time, and a rotation adds one second. Sites of 0.3.1 need no change,
+because they only ever compared two times of the CA. The end of a certificate still comes from a clock: the nodes' median.
+
+**Why the log too.** A majority's certificates show the epoch of every finished rotation. But an interrupted rotation can
+give epoch `e + 1` to one node. If that node is then stolen, the next rotation would choose `e + 1` again, and leave its key
+valid. So a rotation reserves its start time with `RecordKeys` before it issues anything. The entry is refused unless its time
+is the highest, which also stops one of two concurrent rotations. The same entry lists the removed nodes that a rotation has
+refused, which the status used to parse from audit text.
+
+**The earlier objection.** [The cutoff's design](certificate-cutoff.md) rejected a counter, because a restore from an old backup
+rewinds it. So a restore takes its epoch from the clock, an hour later than 0.3.1 would. The old cluster then has 3,600
+rotations that do not refuse the new one, and the new cluster's first rotation refuses the old one.
+
+**Found while building it.** Two checks compared start times to order the passes of one rotation, which now share a start time.
+A crash in the first pass would have put interim keys over the final ones that an operator had copied in. Both now compare
+the start time, the announced cutoff, and whether the pass is the last.
+
+**Costs.**
+
+- The validity period grows with the age of the epoch. A client that limits that period needs `--use-clock`. None was tested.
+- A rotation no longer refuses the certificates of a rehearsal, or those that a command of 0.3.1 issues in another
+  directory after the upgrade. `--use-clock` does.
+- A rotation without a quorum cannot reserve its time, and takes it from the nodes' clocks. If it is interrupted, the next one
+  follows it only if it runs in the same directory, or reaches a node that took its keys.
+
+## What no rule can fix
+
+- **Certificates of 0.3.1 without a record.** The first rotation after the upgrade must follow them by a clock. It uses the
+  earlier of the nodes' time at the upgrade and now, so a lockout needs a clock that is over 7 days fast at both. Take two
+  histories. In one, the clocks are right, and another directory issued a certificate yesterday. In the other, they are 30 days fast.
+  The log and the directory have the same bytes, but the first needs a cutoff that locks out the second.
+  In the same way, nothing shows an unrecorded certificate from a fast clock of 0.3.1.
+- **`new_site_trusts_replaced_key`.** A site with an older `ca.pem` that has met no node has the same program, files and
+  handshake as before the rotation, when it had to accept that key. The test asserts that either source of knowledge suffices.
+
+## Certificates of the operator's CA
+
+`site_trusts_replaced_own_key` was [judged impossible](bug-new-site-trusts-replaced-key.md), for a site that trusts only that CA.
+That still holds: it can authenticate no statement of the cluster. But `trusted.pem` also has the cluster's CA, which each rotation
+reissues. That certificate now lists the SHA-256 of every certificate that `certificates install` has replaced and that no node
+or public URL serves. The list is made at the rotation and not at the installation, because nodes switch one by one, and an
+operator may go back.
+
+**Tests.** `tests/unit/admin/provisioning/test_cutoff_time.py`, and in `tests/cluster/`, `test_fast_clock.py`,
+`test_rotation_during_move.py` and `test_outdated_keys.py`, which runs a site of 0.3.1.
