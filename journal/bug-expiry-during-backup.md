@@ -18,3 +18,5 @@ to fail. Earlier backup files also cause the report.
 
 **Tests.** `test_rounds_that_expire_during_a_backup_are_expired_in_its_restore` and
 `test_a_round_that_expires_after_it_was_copied_is_restored`.
+
+**Closed in 0.4.0** by [a pin on retention](backup-pin.md).

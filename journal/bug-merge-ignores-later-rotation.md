@@ -40,3 +40,5 @@ the same entries. Rotations, revocations, deletions and exclusions are still ord
 where that can be deduced, so the old cluster's can lose to an earlier change. For tags, a recorded change ranks above such an
 enrollment, and that above such a rotation. Of two such enrollments, the later one counts, even if it set no tag. Three cases of
 `test_concurrent_changes.py` are expected to fail.
+
+**Closed in 0.4.0.** The merge is deleted: [one source, and a union of withdrawals](restore-sources.md#one-source-from-040-on).

@@ -23,3 +23,5 @@ fourth, an enrollment without flags had outlasted a deletion in an earlier merge
 as an issue, so a token outlasted another cluster's rotation. The next merge had other shared entries and did not count it. It
 attributed the token to that rotation, which was later than a third cluster's deletion. Doubting each token whose cluster has a
 later enrollment without flags would also revoke right tokens in an ordinary move from 0.3.0, so it was not done.
+
+**Closed in 0.4.0.** The merge and the flags are deleted: [one source, and a union of withdrawals](restore-sources.md#one-source-from-040-on).

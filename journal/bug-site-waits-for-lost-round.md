@@ -18,3 +18,6 @@ ended, and other clients would still wait.
 
 **Open for round 1.** That poll has `after=0`, like the poll of a new site before its first upload, which must get 204.
 `test_a_poll_for_round_1_ends_at_once_if_a_restore_has_lost_it` is expected to fail.
+
+**Closed in 0.4.0.** The two polls had the same bytes, so the client now declares the difference: it adds `receipt_round=1`,
+which nodes of 0.3.1 ignore. A site of 0.3.1 or earlier still waits, once in a cluster's life.

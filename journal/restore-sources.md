@@ -1,5 +1,7 @@
 # Where a restore takes its credentials from
 
+The first sections describe 0.3.1. [The last one](#one-source-from-040-on) replaces its merge.
+
 **Problem.** Release 0.3.0 took the registry with the highest revision among the backup, the named
 cluster and every directory that had been restored from it. Revisions of clusters that have diverged
 say nothing about each other, and any audited command raises them. Tests found restores that took a
@@ -46,3 +48,49 @@ The audit log keeps 20,000 entries. A merge of two clusters that diverged earlie
 rehearsals, lost disks and directories, wrong clocks, restores and recoveries on real directories with
 simulated nodes. Release 0.3.0 failed all 24 cases of the first 12 seeds. The new code passed 400 seeds
 of both tests.
+
+## One source, from 0.4.0 on
+
+**Problem.** The merge rebuilt the order of two clusters' changes from the times and texts of their audit entries. Two histories
+can leave the same entries, so it misordered enrollments of 0.3.0, and repeated merges revived a token in 2 of 9,000 random
+histories. Each fix had added a rule. Commit `a183d6f6` has that design.
+
+Only one property needs every source: a withdrawn token stays invalid. That is a union of sets, and has no order. So the
+registry is now that of `--cluster`, less the union, and the other differences are printed.
+
+| How to know what a source has withdrawn | Result |
+|---|---|
+| Every generation below the site's next one, except the valid one | Needs no new state, and misses nothing. But a restored cluster's generations start at its first round, so an untouched rehearsal seems to have deleted every site that was enrolled later |
+| Only a stored set of hashes | Exact, but no release has stored one |
+| **Hashes from level 5 on, and generations for a registry that has run below it** | Chosen. Exact for a new cluster. For an upgraded one it errs only toward revoking, and prints the site |
+
+For old data, one fact still comes from the audit log: whether an absent site or operator was removed, or never added. That
+is set membership, and reads no time. If the log has dropped entries that the other registry may lack, absence counts as removal.
+
+**Cost.** Eight bytes for each withdrawn token, for ever: rotating a million sites grew the checkpoint from 36.9 to 44.9 MB.
+Uniting two such registries took 6.5 s (`python -m benchmarks.withdrawals`, one run on a busy machine). A site that only
+another cluster has enrolled must be enrolled again.
+
+**Rehearsals.** 0.3.1 ignored one whose last change was older than its source's, by their clocks. Uniting its withdrawals
+would lock a real site out, and ignoring them revives a token if `--nodes` was used to grow a cluster. Nothing but the operator
+knows which, so `restore` refuses and asks for `--cluster` or `--ignore`. A rehearsal that changed no token, or was deleted,
+needs no option. A successor with new tokens is no longer followed either: the error names it.
+
+**The admin token** seals the site keys, so a restore cannot drop it. If another source has replaced it, `restore` refuses.
+
+**Wrong guesses,** each found by a test or by reading a release's source.
+
+- 0.2.0 audits only the first sites of a long list, followed by "and N more". Such an entry now covers every absent site.
+- The first version stored only the hashes of the tokens that it revoked itself. A random history then revived one that had
+  been valid only in a third source. Every source's outdated tokens are now recorded.
+- An old removal of `ana` in another cluster removed every later `ana`, in each later restore. The registry now keeps
+  the digests of the entries that it has applied.
+- The rule for old data also hid differences: a token that only the earlier cluster had issued looked replaced. Only certain
+  withdrawals are now left out of the output.
+
+**What remains.** A withdrawal without a hash passes into a restored cluster only if some source still had the token, or its
+record. A later restore that names a third cluster must read the original source again.
+
+**Evidence.** `test_random_histories.py` forks and restores clusters under random clocks, with whole and truncated audit logs.
+At level 5 the result must equal the model, and at level 4 it must be a subset. Reversing the sources changes nothing.
+`tests/compatibility/test_released_withdrawals.py` uses backups that each of the four releases wrote.

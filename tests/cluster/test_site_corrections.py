@@ -5,10 +5,11 @@ import contextlib
 import numpy as np
 import pytest
 
-from protoblend import Site, create_encoder
+from protoblend import RequestRefusedError, Site, create_encoder
 from protoblend.admin.client.api import AdminClient
 from tests.support.agent_rows import FEATURE_COUNT, draw_features
 from tests.support.cluster import run_cli, run_cli_json
+from tests.support.operations import call_node
 
 LABELS = np.tile(np.arange(8), 12)
 # One person changes the features of a bus four times as much as those of a classroom.
@@ -99,3 +100,37 @@ async def test_withdrawn_peers_leave_the_counts_at_the_next_close(fleet, action)
     assert run_cli_json("rounds", "verify", *option)["checked_site_count"] >= 6
     await fleet.run_round(offline, correct)
     assert compute_bus_error(offline) < 0.5
+
+
+async def test_only_a_withdrawal_of_its_own_room_type_stops_a_site_without_peers(fleet):
+    option = "--cluster", fleet.admin.cluster.directory
+    buses = await fleet.open_peers("kept-bus", "bus", SLOPES["bus"], site_count=4)
+    classrooms = await fleet.open_peers("kept-room", "classroom", SLOPES["classroom"], site_count=4)
+    site = await fleet.open_site("kept-site", "bus")
+    await fleet.run_round(site, buses, classrooms)
+    run_cli("sites", "rotate", "kept-room-0", *option)
+    await fleet.run_round(site)
+    assert compute_bus_error(site) < 0.5
+
+    buses["kept-bus-0"].send_upload()
+    digest = site.last_blend.settings_digest
+    assert list(run_cli_json("sites", "rotate", "kept-bus-0", "--keep-uploads", *option))
+    with pytest.raises(RequestRefusedError):
+        buses["kept-bus-0"].fetch_blend()
+    entry = (await fleet.admin.list_audit_entries())[-1]
+    assert (entry.action, entry.detail) == ("sites rotate --keep-uploads", "kept-bus-0")
+    await fleet.run_round(site)
+    assert (site.can_predict, site.last_blend.settings_digest) == (True, digest)
+    assert (await fleet.admin.get_manifest(site.last_blend.round)).record.excluded_sites == ()
+
+    run_cli("sites", "rotate", "kept-bus-0", *option)
+    await fleet.run_round(site)
+    assert not site.can_predict
+
+
+def test_only_a_rotation_can_keep_uploads(three_node_cluster):
+    cluster = three_node_cluster.cluster
+    change = {"action": "revoke", "site_ids": [], "keep_uploads": True}
+    status, problem = call_node(cluster, cluster.admin_token, "POST", "/v1/admin/sites", change)
+    assert (status, problem["code"]) == (422, "invalid_parameter")
+    assert "keep_uploads needs the action 'rotate'" in problem["detail"]

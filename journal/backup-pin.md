@@ -1,0 +1,29 @@
+# A backup pins retention, and can be streamed
+
+**Problem.** A backup copied the oldest round first, to stay ahead of retention. If retention overtook it, the file had a gap, and
+its restore reported those rounds as lost ([the bug](bug-expiry-during-backup.md)). A state can expire only its oldest rounds, so
+no bookkeeping afterwards could describe the gap.
+
+| Option | Verdict |
+|---|---|
+| Mark single rounds as expired in the backup's state | Hides the alert, and still loses the rounds |
+| Keep the segments on the node that answers | The command fails over between nodes, and the state would still drop the rounds |
+| A pin that counts closes | 15 minutes are one close or 900, depending on the interval |
+| A pin with the requesting node's time | One wrong clock would keep it for ever, or end it at once |
+| **A lease in the commit log, timed by the closes** | Chosen |
+
+While a pin exists, a close expires nothing. Its 15 minutes begin at the first close after its last renewal, so only the times of
+closes are compared, and a step backward ends it too. The backup renews it each minute, from its download loop and not from a timer:
+a command that is blocked on a pipe for ever must not fill the nodes' disks.
+
+Below feature level 5, or after such a stall, rounds can still expire. The oldest ones are then expired in the backup too. A gap makes
+the command name the rounds and exit with status 1.
+
+## Standard output
+
+`backup -` used to create a file named `-`, with the CA's key in it. Python's `zipfile` can write to a pipe, but then leaves the sizes
+out of the local headers, and `--skip-damaged` follows those when the central directory is lost. So the writer buffers one member,
+and a pipe gets the same bytes as a file. After a failure it writes no central directory, so a partial stream is no valid archive.
+
+Every other command refuses `-` for a path. The check wraps each command at its registration, so a new option cannot forget it.
+Typer's parameter types were not used: their internals differ between the supported versions.
