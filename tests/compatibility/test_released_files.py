@@ -41,7 +41,7 @@ def directory(version, tmp_path_factory):
 @contextlib.contextmanager
 def run_cluster(cluster_directory):
     # The archive outlives its node certificates.
-    run_cli("certificates", "renew", "--cluster", cluster_directory)
+    run_cli("certificates", "renew", "--files-only", "--cluster", cluster_directory)
     local = LocalCluster(cluster_directory)
     try:
         with local:
