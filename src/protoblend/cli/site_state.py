@@ -144,7 +144,6 @@ def label_rows(
         replaces_source=replace,
         # Two inputs of a pipe need not be versions of one file.
         clears_gaps=input_path != "-",
-        has_local_times=not row_zone,
         is_wall_clock=row_zone not in (None, UTC),
         has_utc_rows=row_zone == UTC,
     )

@@ -16,8 +16,7 @@ class SpaceDefinition(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
     subject: Literal["encoder", "columns"]
     # Empty if the cluster stores no definition.
     value: Annotated[str, msgspec.Meta(max_length=MAX_DEFINITION_LENGTH)]
-    # Only in the response to an empty `value`: whether the site's cohort may have sites in this
-    # space that send no definition, as those of version 0.2 do.
+    # Only nodes of version 0.3.1 send it, and it is ignored.
     has_legacy_sites: bool = False
 
     @property

@@ -245,14 +245,6 @@ def _get_default_space(feature_count: int) -> str:
     return create_encoder(feature_count).space
 
 
-def encode_mean(encoder: FeatureEncoder, rows: NDArray[np.float32]) -> NDArray[np.float64]:
-    """Return the mean embedding of `rows`."""
-    if isinstance(encoder, Encoder):
-        # An affine map commutes with the mean.
-        return np.asarray(rows.mean(axis=0, dtype=np.float64) @ encoder.weights + encoder.bias)
-    return np.asarray(encoder.encode(rows).mean(axis=0))
-
-
 def convert_features(features: ArrayLike, feature_count: int) -> NDArray[np.float32]:
     """Return finite `[row_count, feature_count]` rows, or raise a `ValueError` that says why."""
     values = np.asarray(features)

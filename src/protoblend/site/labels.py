@@ -37,8 +37,6 @@ class LabelPeriods(msgspec.Struct, frozen=True):
     labels: list[Annotated[int, msgspec.Meta(ge=NO_LABEL, lt=CLASS_COUNT)]]
     source: str | None = None
     replaces_source: bool = False
-    # Whether the site's clocks may show local time, so that a row's time needs an offset.
-    has_local_times: bool = False
     # Whether the periods are in local time, like rows whose times have no offset.
     is_wall_clock: bool = False
     format_version: Literal[1] = 1

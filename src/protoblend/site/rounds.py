@@ -49,7 +49,6 @@ class RoundRunner:
         self._confirmations: dict[str, int] = {}
         # Whether the cluster stores space definitions.
         self._has_definitions = True
-        self._may_have_legacy_peers = True
         self._may_have_missed_blend = True
         self.is_sensor_silent = False
 
@@ -94,11 +93,6 @@ class RoundRunner:
                 return
             await asyncio.to_thread(self._state.set_definition, proposal.key, response.value)
             self._confirmations[proposal.key] = restore_count
-        if self._may_have_legacy_peers and (space := self._state.find_conflicting_space()):
-            lookup = SpaceDefinition(space, "columns", "")
-            if response := await self._client.define_space(lookup, deadline - time.monotonic()):
-                await asyncio.to_thread(self._state.resolve_conflict, response.has_legacy_sites)
-                self._may_have_legacy_peers = response.has_legacy_sites
 
     def _find_unconfirmed_definition(self) -> SpaceDefinition | None:
         for definition in self._state.list_definitions():

@@ -27,10 +27,11 @@ from protoblend.site.labels import (
     create_periods,
 )
 from protoblend.site.model import CountEstimates, SiteModel
+from protoblend.site.model.sample_keys import SampleIds
 from protoblend.site.onnx_encoder import load_encoder
 from protoblend.site.rounds import RoundRunner
-from protoblend.site.state.label_import import add_direct_samples
 from protoblend.site.state.maintenance import run_maintenance
+from protoblend.site.state.migration import remove_learned_rows
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
 
@@ -54,7 +55,8 @@ class Site:
     `capacity`. Without `shares_unlabelled_mean`, only labelled rows affect an upload. Counting
     needs neither the network nor a writable disk. With `feature_names`, the site shares only with
     sites that have these features, in any order; without them, only with sites that have none,
-    unless the encoder is trained. See `AsyncSiteClient` for the other parameters.
+    unless the encoder is trained. `renamed_features` maps saved names to their new ones. See
+    `AsyncSiteClient` for the other parameters.
 
     The methods that adapt to rows also record them for `add_labels`. Their `times` are Unix
     seconds, by default the present; a row whose time is NaN is not recorded.
@@ -74,6 +76,7 @@ class Site:
         capacity: int | None = None,
         shares_unlabelled_mean: bool = True,
         feature_names: Sequence[str] | None = None,
+        renamed_features: Mapping[str, str] | None = None,
         observer: Observer | None = None,
         proxy: str | None = None,
     ) -> None:
@@ -100,6 +103,7 @@ class Site:
         try:
             self._store.set_site_id(site_id)
             if feature_names:
+                self._store.rename_features(renamed_features or {}, feature_names)
                 self._store.set_feature_names(feature_names)
             self._store.set_encoder(encoder)
             self._store.drop_foreign_blends(tags)
@@ -157,16 +161,22 @@ class Site:
         labels: ArrayLike,
         times: ArrayLike | None = None,
         *,
+        ids: SampleIds | None = None,
         save: bool = True,
     ) -> int:
         """Learn from ground-truth samples, and return how many were new or corrected.
 
+        A sample is identified by its one of `ids`, or else by its features and time.
         With `save=False`, call `save` after the last batch. After a `StateError` the samples are in
         use, and the next save that succeeds includes them.
         """
         self._store.validate_process()
-        with self._state.lock_model():
-            new_sample_count = add_direct_samples(self._store, features, labels, times)
+        with self._state.lock_model() as model:
+            if self._store.legacy_row_digests and ids is None:
+                features, labels, times = remove_learned_rows(
+                    model, self._store.legacy_row_digests, features, labels, times
+                )
+            new_sample_count = model.add_samples(features, labels, times, ids=ids)
         if save:
             self.save()
         return new_sample_count
@@ -231,11 +241,6 @@ class Site:
         """Count the sensor's next rows. No count, interval or status depends on a later row."""
         return self._count_rows(features, times, in_order=True)
 
-    def select_features(self, indices: Sequence[int]) -> None:
-        """Keep only these columns of every sample, and switch to their default encoder."""
-        with self._state.change_store() as store:
-            store.select_features(indices)
-
     def set_sensor_silent(self, is_silent: bool) -> None:
         """While the sensor sends no rows, uploads have the status `no_data`."""
         self._rounds.is_sensor_silent = is_silent
@@ -243,7 +248,7 @@ class Site:
     def set_naive_times(self, has_naive_times: bool) -> None:
         """Save whether the next rows' times are those of an unknown zone, read as UTC."""
         with self._state.change_store() as store:
-            store.settings.has_naive_times = has_naive_times
+            store.set_naive_times(has_naive_times)
 
     def save(self) -> None:
         """Write the new samples to the state directory. Raises `StateError`."""

@@ -3,23 +3,19 @@
 The first site that uses a space defines its encoder and its columns. A site that agrees keeps the
 space, and so still shares with sites that send no definition. A site with the same columns in
 another order adopts the defined order. Any other site gets a space that is derived from its own
-encoder or columns. Both changes wait while the site's peers send no definition and have its own
-columns. See journal/space-definitions.md.
+encoder or columns. See journal/space-definitions.md.
 """
 
 import base64
 import hashlib
 import unicodedata
-import zlib
 from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from protoblend.protocol.blends import Blend
 from protoblend.protocol.spaces import SpaceDefinition
-from protoblend.protocol.uploads import Upload
 from protoblend.runtime.text import normalize_name
 from protoblend.site.encoder import (
     Encoder,
@@ -29,8 +25,6 @@ from protoblend.site.encoder import (
     is_untrained_encoder,
 )
 
-# A blend has a column order if its squared distance in the other is this many times as large.
-_MIN_DISTANCE_RATIO = 2.0
 # No normalized name starts with it.
 _UNNAMED_PREFIX = " Unnamed "
 
@@ -115,39 +109,6 @@ def revert_plan(encoder: FeatureEncoder, plan: SpacePlan, space: str) -> Feature
         indices = np.argsort(plan.input_indices or np.arange(encoder.feature_count))
         return encoder.reorder_inputs(indices, space)
     return encoder.original if isinstance(encoder, _ReorderedEncoder) else encoder
-
-
-def match_blend_order(
-    encoder: FeatureEncoder,
-    applied_encoder: FeatureEncoder,
-    plan: SpacePlan,
-    upload: Upload | None,
-    blend: Blend | None,
-) -> bool | None:
-    """Return whether `blend` has the site's own column order, or None if the data do not show it.
-
-    `upload` came from `applied_encoder`. The alternative is the order of `plan` or, if that is for
-    another space, a pseudorandom one.
-    """
-    if not (upload and blend and blend.classes and blend.space == upload.space):
-        return None
-    if not isinstance(applied_encoder, Encoder) or applied_encoder.decoding_weights is None:
-        return None
-    prototypes = blend.get_prototypes()
-    if not upload.dimension == prototypes.shape[1] == applied_encoder.dimension:
-        return None
-    values = np.frombuffer(upload.prototypes + upload.unlabelled_mean, "<f4").astype(np.float64)
-    rows = applied_encoder.decode(values.reshape(-1, upload.dimension))
-    if plan.space != blend.space:
-        order = sorted(range(encoder.feature_count), key=lambda i: zlib.crc32(b"%d" % i))
-        plan = SpacePlan(plan.space, tuple(order))
-    own_distance, other_distance = (
-        sum(np.square(prototypes - row).sum(axis=1).min() for row in candidate.encode(rows))
-        for candidate in (encoder, apply_plan(encoder, plan))
-    )
-    if _MIN_DISTANCE_RATIO * min(own_distance, other_distance) < max(own_distance, other_distance):
-        return bool(own_distance < other_distance)
-    return None
 
 
 class _ReorderedEncoder:

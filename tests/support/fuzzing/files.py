@@ -179,6 +179,7 @@ def create_row_history_target():
             Path(directory, row_history.FILE_NAME).write_bytes(content)
             history = row_history.RowHistory(Path(directory), 2)
             rows = list(history.read_rows(history.read_times()))
+            history.expire_rows(dict.fromkeys(history.expire_rows({}), 0.0))
         assert all(row.tolist() == [time, -time] for time, row in rows)
         return bool(rows)
 

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import errno
 import os
-import zlib
 
 import numpy as np
 import pytest
@@ -14,11 +13,11 @@ from protoblend.aggregation import PreparedRound
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.rounds import RoundRecord
+from protoblend.site.spaces import SpacePlan, plan_space
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features
 from tests.support.mock_cluster import SITE_ID, build_problem_response, is_upload
 from tests.support.offline_clusters import OfflineMachine
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import create_blend
 from tests.unit.commit_log.test_withdrawals import change_site, close_round, create_fleet
 
@@ -176,18 +175,18 @@ async def test_sites_without_names_share_only_with_each_other(create_site, tmp_p
     assert spaces[0] == spaces[2] != spaces[1] == spaces[3]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="unnamed_column_orders_mix: sites without names are assumed to have one column order",
-)
-@pytest.mark.usefixtures("labelled_buses")
-async def test_site_counts_with_no_blend_of_another_unnamed_column_order(cluster, create_site):
-    site = create_site(tags=BUS_TAGS)
-    await run_round(cluster, site)
-    counts = site.predict(FEATURES[:, ::-1]) if site.can_predict else LABELS
-    with check_promise():
-        assert np.abs(counts - LABELS).mean() < 0.3
+def test_columns_without_names_in_another_order_give_the_upload_of_another_room():
+    """So nothing can detect their order. Only `feature_names` declare it."""
+    encoder, names = create_encoder(8), NAMES[::-1]
+    [definition] = plan_space(encoder, NAMES, {})[1]
+    [unnamed] = plan_space(encoder, None, {})[1]
+    assert plan_space(encoder, None, {unnamed.key: unnamed.value})[0] == SpacePlan(encoder.space)
+    for first in definition, unnamed:
+        plans = [
+            plan_space(encoder, item, {first.key: first.value})[0] for item in (NAMES, names, None)
+        ]
+        assert plans[0].space == plans[1].space != plans[2].space
+        assert plans[0].input_indices != plans[1].input_indices
 
 
 async def test_last_blend_is_no_older_after_a_restart_with_a_full_disk(
@@ -229,29 +228,6 @@ def test_rotation_of_an_unrelated_token_does_not_stop_a_site_whose_peers_are_off
 
 
 @pytest.mark.usefixtures("labelled_buses")
-@pytest.mark.parametrize("is_shuffled", [False, True])
-async def test_site_that_shared_without_names_stays_unless_a_blend_contradicts_it(
-    cluster, create_site, tmp_path, monkeypatch, is_shuffled
-):
-    cluster.algorithm_version = 3
-    # This is the order with which `match_blend_order` compares the site's own.
-    order = sorted(range(8), key=lambda index: zlib.crc32(b"%d" % index) * is_shuffled)
-    first = create_site(feature_names=NAMES, tags=BUS_TAGS, state_directory=tmp_path / "first")
-    await run_round(cluster, first)
-    with monkeypatch.context() as patch:
-        # Version 0.3.0 sent no definition for columns without names.
-        patch.setattr("protoblend.site.spaces.is_untrained_encoder", lambda _: False)
-        with create_site(tags=BUS_TAGS) as site:
-            site.add_unlabelled_rows(10 + draw_features(np.tile(LABELS, 4), 1, 8)[:, order])
-            await run_round(cluster, site)
-            assert site.can_predict
-    for _ in range(2):
-        with create_site(tags=BUS_TAGS) as site:
-            await run_round(cluster, site)
-            assert site.can_predict == (site.space == first.space) != is_shuffled
-
-
-@pytest.mark.usefixtures("labelled_buses")
 async def test_other_spelling_of_a_room_type_stops_no_count(cluster, create_site):
     with create_site(tags=BUS_TAGS) as site:
         await run_round(cluster, site)
@@ -269,30 +245,34 @@ def test_round_numbers_of_a_restore_do_not_age_a_blend():
         assert model.can_predict == (week_count < 2)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="upgraded_nameless_site_mixes_orders: a site that has shared without names keeps its "
-    "space with a slightly wrong order",
-)
 @pytest.mark.usefixtures("labelled_buses")
+@pytest.mark.parametrize("version", ["0.3.0", "0.3.1"])
 async def test_site_that_shared_swapped_columns_without_names_stops_mixing_them(
-    cluster, create_site, tmp_path, monkeypatch
+    cluster, create_site, tmp_path, monkeypatch, caplog, version
 ):
-    cluster.algorithm_version = 3
     order = [7, *range(1, 7), 0]
     first = create_site(feature_names=NAMES, tags=BUS_TAGS, state_directory=tmp_path / "first")
     await run_round(cluster, first)
     with monkeypatch.context() as patch:
+        # Version 0.3.0 sent no definition for columns without names.
         patch.setattr("protoblend.site.spaces.is_untrained_encoder", lambda _: False)
         with create_site(tags=BUS_TAGS) as site:
             site.add_unlabelled_rows(10 + draw_features(np.tile(LABELS, 4), 1, 8)[:, order])
             await run_round(cluster, site)
             assert site.space == first.space
+            assert site.can_predict
+            if version == "0.3.1":
+                site._store.settings.definitions = dict(first._store.settings.definitions)
+                site._store.settings.legacy_space = site.space
     await run_round(cluster, site := create_site(tags=BUS_TAGS))
-    counts = site.predict(FEATURES[:, order]) if site.can_predict else LABELS
-    with check_promise():
-        assert np.abs(counts - LABELS).mean() < 0.3
+    assert site.space != first.space
+    assert not site.can_predict
+    assert "pass feature_names" in caplog.text
+    site.close()
+    await run_round(
+        cluster, site := create_site(tags=BUS_TAGS, feature_names=[NAMES[i] for i in order])
+    )
+    assert np.abs(site.predict(FEATURES[:, order]) - LABELS).mean() < 0.3
 
 
 async def test_renaming_every_feature_does_not_move_the_columns_of_saved_samples(create_site):
@@ -305,19 +285,18 @@ async def test_renaming_every_feature_does_not_move_the_columns_of_saved_samples
     assert create_site(feature_names=names[::-1]).can_predict
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="unrelated_names_hide_column_order: no remaining name shows that the columns moved",
-)
-async def test_unrelated_names_do_not_move_the_columns_of_saved_samples(create_site):
+async def test_unrelated_names_need_a_declared_rename(create_site):
     with create_site(feature_names=NAMES) as site:
         site.add_samples(FEATURES, LABELS)
-        assert np.array_equal(site.predict(FEATURES), LABELS)
-    with contextlib.suppress(StateError), create_site(feature_names=list("stuvwxyz")) as site:
-        counts = site.predict(FEATURES[:, ::-1]) if site.can_predict else LABELS
-        with check_promise():
-            assert np.abs(counts - LABELS).mean() < 0.1
+    new_names = list("stuvwxyz")
+    with pytest.raises(StateError, match="Pass renamed_features"):
+        create_site(feature_names=new_names)
+    renamed_features = dict(zip(NAMES, new_names, strict=True))
+    with pytest.raises(StateError, match="another order"):
+        create_site(feature_names=new_names[::-1], renamed_features=renamed_features)
+    for _ in range(2):
+        with create_site(feature_names=new_names, renamed_features=renamed_features) as site:
+            assert np.array_equal(site.predict(FEATURES), LABELS)
 
 
 def test_site_drops_the_blend_of_revoked_peers_in_algorithm_version_1():

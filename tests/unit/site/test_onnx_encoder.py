@@ -66,7 +66,9 @@ async def test_agent_keeps_its_labels_across_encoders_and_restarts(cluster, call
         upload, encoder = cluster.uploads[max(cluster.uploads)], OnnxEncoder(content)
         expected = encoder.encode(FEATURES).reshape(4, 9, 6).mean(axis=1)
         assert upload.space == encoder.space
-        assert np.allclose(upload.get_prototypes(), expected, atol=1e-4)
+        # The noise of a prototype is less than the deviation of its samples.
+        deviations = encoder.encode(FEATURES).reshape(4, 9, 6).std(axis=1)
+        assert (np.abs(upload.get_prototypes() - expected) <= deviations + 1e-4).all()
 
 
 async def test_row_without_a_finite_embedding_gets_no_count(cluster, tmp_path):

@@ -102,7 +102,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
         RoundRoutes(
             follower, clock, replication.archive, replication.reader, rounds.results, committer
         ),
-        SpaceRoutes(follower, views.tables),
+        SpaceRoutes(follower),
         DashboardRoutes(follower, heartbeats, activity, fleet, views.tables),
     )
     api_server = await _create_server([*api_routes, *page_routes], [report_problems])

@@ -82,7 +82,7 @@ def match_features(
         _adapt_store(store, names, saved_names, is_rename=is_rename)
     if is_rename and _is_renumbered(names, saved_names):
         store.settings.feature_names = None
-    store.set_feature_names(names)
+    store.set_feature_names(names, is_rename=is_rename)
     reader.select_features(names)
     if unused_names := reader.list_unused_names():
         _logger.info("ignoring the column %s", format_names(unused_names))

@@ -1,7 +1,6 @@
 """Feeds rows to a `Site` in their order, so that no count depends on where a batch ends."""
 
 import contextlib
-import hashlib
 import itertools
 import logging
 import math
@@ -46,7 +45,6 @@ class RowProcessor:
         self.invalid_row_count = 0
         self._site, self._reader, self._store = site, reader, store
         self._checks_counters = checks_counters
-        self._legacy_row_digests = np.frombuffer(store.legacy_row_digests or b"", "S8")
         self._reports_arrival_times = formatter.needs_times and not reader.is_file
         self._needs_time_of_day = bool((formatter.period_seconds or 0) % 86400)
         self._reported_causes: set[str] = set()
@@ -62,13 +60,10 @@ class RowProcessor:
         if self._store.settings.column_check == "pending":
             self._check_first_rows(rows)
         self._report_time_jump(rows)
-        if len(self._legacy_row_digests):
-            rows = self._remove_evicted_rows(rows)
         counts = []
         for is_labelled, group in itertools.groupby(rows, lambda row: row.label is not None):
             if is_labelled:
-                for _, batch in itertools.groupby(group, _has_date_and_time):
-                    self._learn_rows(list(batch))
+                self._learn_rows(list(group))
             else:
                 counts += self._count_rows(list(group))
         return counts
@@ -100,8 +95,11 @@ class RowProcessor:
             )
 
     def _learn_rows(self, rows: Sequence[Row]) -> None:
-        # A sample's time must be the same in a replay, so its arrival is of no use.
-        times = [row.time.seconds for row in rows if row.time and _has_date_and_time(row)] or None
+        # The time is part of a sample's key, so an uptime serves, but not the time of arrival.
+        times = [
+            row.time.seconds if row.time and row.time.kind is not TimeKind.DATE else math.nan
+            for row in rows
+        ]
         features, labels = np.array([row.features for row in rows]), [row.label for row in rows]
         try:
             if self._site.add_samples(features, np.array(labels), times, save=False):
@@ -191,31 +189,3 @@ class RowProcessor:
         if is_naive != self._store.settings.has_naive_times:
             with contextlib.suppress(StateError):
                 self._site.set_naive_times(is_naive)
-
-    def _remove_evicted_rows(self, rows: Sequence[Row]) -> Sequence[Row]:
-        """Leave out the rows that version 0.1 learned, unless they may correct a sample."""
-        is_legacy = [row.label is not None and self._is_legacy_row(row) for row in rows]
-        if not any(is_legacy):
-            return rows
-        assert self._store.model
-        times = [math.nan if row.time is None else row.time.seconds for row in rows]
-        samples = self._store.model.find_samples(np.array([row.features for row in rows]), times)
-        return [
-            row
-            for index, row in enumerate(rows)
-            if samples[index] is not None or not is_legacy[index]
-        ]
-
-    def _is_legacy_row(self, row: Row) -> bool:
-        content = (
-            f"{row.label} {row.time and row.time.seconds} ".encode()
-            + row.features.astype(np.float32).tobytes()
-        )
-        digest = hashlib.blake2b(content, digest_size=8).digest()
-        digests = self._legacy_row_digests
-        index = np.searchsorted(digests, np.frombuffer(digest, digests.dtype))[0]
-        return bool(digests[index : index + 1].tobytes() == digest)
-
-
-def _has_date_and_time(row: Row) -> bool:
-    return row.time is not None and row.time.kind in (TimeKind.ABSOLUTE, TimeKind.NAIVE)

@@ -26,18 +26,15 @@ from protoblend.site.encoder import (
     MissingEncoder,
     convert_features,
     create_encoder,
-    encode_mean,
     has_trained_weights,
 )
 from protoblend.site.model.arrays import (
     Booleans,
-    ClassMeans,
     Floats,
     Integers,
     Rows,
     find_finite_rows,
 )
-from protoblend.site.model.block_noise import mask_blocks
 from protoblend.site.model.classifier import MOVED, OK, STUCK, UNCALIBRATED, CountEstimates
 from protoblend.site.model.coordinates import (
     convert_blend,
@@ -53,7 +50,9 @@ from protoblend.site.model.history import (
     remove_voided_parts,
 )
 from protoblend.site.model.parameters import Parameters
-from protoblend.site.model.samples import NO_LABEL, SampleWindow
+from protoblend.site.model.prototypes import compute_prototypes
+from protoblend.site.model.sample_keys import SampleIds
+from protoblend.site.model.samples import SampleStore, create_samples
 from protoblend.site.model.self_scoring import Scoring, advance_scoring, build_score_tags
 from protoblend.site.model.shared_mean import update_shared_mean
 from protoblend.site.model.state import (
@@ -81,7 +80,8 @@ class SiteModel:
     In mode `sharing` the site counts with its blends, as far as its own data support them. In mode
     `shadow` it reports what they would gain, but counts without them. In mode `none` it ignores
     blends and uploads only tags. No count exceeds `capacity`. Without `shares_unlabelled_mean`,
-    uploads leave out the mean of the unlabelled rows.
+    uploads leave out the mean of the unlabelled rows. `noise_secret` replaces the random seed of
+    the noise on rows with few digits, so that an experiment can be repeated.
     """
 
     def __init__(
@@ -92,10 +92,11 @@ class SiteModel:
         capacity: int | None = None,
         shares_unlabelled_mean: bool = True,
         parameters: Parameters | None = None,
+        noise_secret: bytes = b"",
     ) -> None:
         self._state = ModelState(
             encoder,
-            SampleWindow.create_empty(encoder.feature_count),
+            SampleStore.create_empty(encoder.feature_count, noise_secret),
             UnlabelledRows.create_empty(encoder.feature_count),
             shares_unlabelled_mean=shares_unlabelled_mean,
             parameters=parameters or Parameters(),
@@ -139,8 +140,12 @@ class SiteModel:
         return self._state.encoder
 
     @property
-    def sample_window(self) -> SampleWindow:
+    def sample_store(self) -> SampleStore:
         return self._state.window
+
+    @sample_store.setter
+    def sample_store(self, store: SampleStore) -> None:
+        self._state = self._state._replace(window=store)
 
     @property
     def tags_digest(self) -> str:
@@ -151,7 +156,7 @@ class SiteModel:
     def can_predict(self) -> bool:
         """Whether the site has a labelled sample or a blend to count with."""
         has_blend = self.mode == "sharing" and self._state.history is not None
-        return has_blend or bool((self._state.window.samples["label"] != NO_LABEL).any())
+        return has_blend or len(self.sample_store.samples) > 0
 
     @property
     def is_moved(self) -> bool:
@@ -159,12 +164,17 @@ class SiteModel:
         return self._update_counting_fit().is_moved
 
     def add_samples(
-        self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
+        self,
+        features: ArrayLike,
+        labels: ArrayLike,
+        times: ArrayLike | None = None,
+        *,
+        ids: SampleIds | None = None,
     ) -> int:
         """Add ground-truth samples, and return how many were new or corrected.
 
-        `times` is in seconds. The latest label of a row holds. A row that has left the window no
-        longer affects the model, and is ignored. Invalid input raises `ValueError` and changes
+        `times` is in seconds, or NaN. A sample is identified by its one of `ids`, or else by its
+        features and time, and its latest label holds. Invalid input raises `ValueError` and changes
         nothing.
         """
         rows = convert_features(features, self.encoder.feature_count)
@@ -172,22 +182,9 @@ class SiteModel:
             raise ValueError(
                 f"the encoder's output for features[{is_finite.argmin()}] is not finite"
             )
-        return self._set_labels(rows, labels, times, 0)
-
-    def set_labels(
-        self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
-    ) -> int:
-        """Like `add_samples`, but label -1 withdraws a sample, and the encoder checks no row."""
-        rows = convert_features(features, self.encoder.feature_count)
-        return self._set_labels(rows, labels, times, NO_LABEL)
-
-    def restore_samples(
-        self, rows: NDArray[np.float32], label: int, times: Floats, max_class_size: int
-    ) -> int:
-        """For label imports: see `SampleWindow.restore_samples`."""
-        window, added_count = self._state.window.restore_samples(rows, label, times, max_class_size)
-        self._state = self._state._replace(window=window)
-        return added_count
+        samples = create_samples(rows, labels, times, ids)
+        self.sample_store, changed_count = self.sample_store.set_labels(samples)
+        return changed_count
 
     def can_encode(self, row: NDArray[np.float32]) -> bool:
         """Return whether `add_samples` would accept this row."""
@@ -203,22 +200,9 @@ class SiteModel:
 
     def get_samples(self) -> tuple[NDArray[np.float32], Integers, Floats | None]:
         """Return the retained samples' features, labels and, if all have one, times."""
-        samples = self.get_current_samples()
+        samples = self.sample_store.samples.copy()
         times = None if np.isnan(samples["time"]).any() else samples["time"]
         return samples["features"], samples["label"], times
-
-    def get_current_samples(self) -> NDArray[np.void]:
-        """Return the retained samples, with the fields `features`, `label` and `time` (or NaN)."""
-        return self._state.window.select_current()
-
-    def find_samples(self, features: ArrayLike, times: ArrayLike) -> list[np.void | None]:
-        """Return each row's sample among `get_current_samples`, or None. A time may be NaN."""
-        rows = convert_features(features, self.encoder.feature_count)
-        return self._state.window.find_samples(rows, np.asarray(times, np.float64))
-
-    def list_corrections(self) -> list[tuple[int, int]]:
-        """Return a value that changes whenever a sample's label does."""
-        return self._state.window.list_corrections()
 
     def add_unlabelled_rows(self, features: ArrayLike) -> None:
         """Let the classifier adapt to rows without ground truth. They never become samples.
@@ -258,8 +242,7 @@ class SiteModel:
     ) -> "SiteModel":
         """Return a model of the feature columns `indices`, with the default encoder.
 
-        It still recognizes each (time, row) of `other_rows` that was a sample, so that none enters
-        a second block.
+        It still recognizes each (time, row) of `other_rows` that was a sample.
         """
         columns = np.asarray(indices, np.int64)
         model, state = SiteModel(create_encoder(len(columns))), self._state
@@ -273,16 +256,10 @@ class SiteModel:
         return model
 
     def create_successor(self, encoder: FeatureEncoder) -> "SiteModel":
-        """Return an empty model whose uploads, combined with this one's, isolate no sample."""
+        """Return an empty model that gives this one's samples more noise if they return."""
         model = SiteModel(encoder)
-        window = self._state.window.retire_blocks(encoder.feature_count)
-        model._state = model._state._replace(window=window)
+        model.sample_store = self.sample_store.create_successor(encoder.feature_count)
         return model
-
-    def adopt_blocks(self, other: "SiteModel") -> None:
-        """Become a successor of `other` too. Call it before adding that model's samples."""
-        window = self._state.window.adopt_blocks(other._state.window)
-        self._state = self._state._replace(window=window)
 
     def build_upload(self, tags: Mapping[str, str] | None = None) -> Upload:
         """Return the site's current prototypes, with `tags` and the model's own tags."""
@@ -290,23 +267,19 @@ class SiteModel:
         if len(tags) > MAX_SITE_TAG_COUNT:
             raise ValueError(f"tags has {len(tags)} entries; the limit is {MAX_SITE_TAG_COUNT}")
         state = self._state._replace(tags_digest=compute_tags_digest(tags))
-        samples, mean = state.window.samples[:0], None
+        store, mean = SampleStore.create_empty(self.encoder.feature_count), None
         if self.mode != "none":
             fit = self._get_near_fit(self._latest_fit)
             self._scoring = advance_scoring(state, self._scoring)
             tags |= _build_status_tags(state, fit, self._scoring, MAX_TAG_COUNT - 1 - len(tags))
-            samples = samples if fit.is_moved else state.window.select_published()
-            # A sample may be older than the encoder.
-            if len(samples) and not (is_finite := self._find_encodable(samples["features"])).all():
-                samples = state.window.select_published(samples["index"][~is_finite])
+            store = store if fit.is_moved else state.window
             if state.shares_unlabelled_mean:
                 mean = update_shared_mean(
                     state.shared_mean, state.unlabelled, self.encoder, time.time()
                 )
                 state = state._replace(shared_mean=mean)
                 mean = mean if mean and mean.space == self.encoder.space else None
-        published = _compute_prototypes(self.encoder, samples)
-        published = mask_blocks(published, state.window.select_later_blocks(samples), self.encoder)
+        published = compute_prototypes(store, self.encoder)
         upload = create_upload(
             self.encoder.space,
             published.labels.tolist(),
@@ -496,13 +469,6 @@ class SiteModel:
         self._state = self._state._replace(unlabelled=unlabelled)
         return is_dead | is_stuck
 
-    def _set_labels(
-        self, rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None, min_label: int
-    ) -> int:
-        window, change_count = self._state.window.set_labels(rows, labels, times, min_label)
-        self._state = self._state._replace(window=window)
-        return change_count
-
     def _find_encodable(self, rows: NDArray[np.float32]) -> Booleans:
         """Mark the rows whose embedding is finite. Without the encoder, later fits check that."""
         if isinstance(self.encoder, MissingEncoder):
@@ -532,12 +498,3 @@ def _build_status_tags(
         # A compact blend, which needs a tag too, matters more.
         del tags[SCORES_TAG]
     return dict([*tags.items()][:max_count])
-
-
-def _compute_prototypes(encoder: FeatureEncoder, samples: NDArray[np.void]) -> ClassMeans:
-    """One class at a time, so that a prototype's bytes depend on no other class."""
-    labels, counts = np.unique(samples["label"], return_counts=True)
-    means = np.empty((len(labels), encoder.dimension))
-    for label, mean in zip(labels, means, strict=True):
-        mean[:] = encode_mean(encoder, samples["features"][samples["label"] == label])
-    return ClassMeans(labels, counts.astype(np.float64), means)

@@ -14,16 +14,22 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.archive import Arrays, add_prefix, select_prefix
 from protoblend.site.encoder import Encoder, FeatureEncoder, MissingEncoder
 from protoblend.site.model.arrays import ClassMeans, Floats
-from protoblend.site.model.digests import DigestChunk, DigestLog
+from protoblend.site.model.blocks import validate_blocks
 from protoblend.site.model.history import BlendHistory
+from protoblend.site.model.label_log import LabelLog, LogChunk
 from protoblend.site.model.parameters import Parameters
-from protoblend.site.model.samples import SampleWindow, create_sample_dtype
+from protoblend.site.model.sample_upgrade import (
+    create_released_dtype,
+    upgrade_samples,
+    upgrade_version_1,
+)
+from protoblend.site.model.samples import RowRun, SampleStore, create_sample_dtype
 from protoblend.site.model.shared_mean import SharedMean
 from protoblend.site.model.unlabelled import UnlabelledRows, create_row_dtype
 
 Mode = Literal["sharing", "shadow", "none"]
 FORMAT_NAME = "protoblend-site-model"
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 # An encoder is immutable and can be large, so its record is built once.
 _ENCODER_RECORDS: weakref.WeakKeyDictionary[Encoder, tuple[str, bytes]] = (
     weakref.WeakKeyDictionary()
@@ -34,7 +40,7 @@ class ModelState(NamedTuple):
     """Immutable. It holds no fitted value: the classifier is a function of it."""
 
     encoder: FeatureEncoder
-    window: SampleWindow
+    window: SampleStore
     unlabelled: UnlabelledRows
     history: BlendHistory | None = None
     shared_mean: SharedMean | None = None
@@ -67,7 +73,7 @@ def export_arrays(state: ModelState) -> Arrays:
         | _export_history(state.history)
         | _export_mean(state.shared_mean)
         | {"samples": state.window.samples, "digests": state.window.log.to_array()}
-        | {"retired": state.window.retired_digests, "rows": np.concatenate(state.unlabelled[:2])}
+        | {"retired": state.window.retired_keys, "rows": np.concatenate(state.unlabelled[:2])}
         | {"means": state.unlabelled.means}
     )
 
@@ -125,10 +131,9 @@ class StateRecords(Mapping[str, bytes]):
                 arrays = add_prefix("encoder", encoder.to_arrays())
                 _ENCODER_RECORDS[encoder] = _encode_part("encoder", arrays, zipfile.ZIP_DEFLATED)
             parts.append(_ENCODER_RECORDS[encoder])
-        self._values: dict[str, bytes | DigestChunk | NDArray[np.generic]] = dict(parts)
-        samples, retired = state.window.samples, state.window.retired_digests
-        versions = state.window.digests ^ samples["status"] << 32 ^ samples["label"] << 40
-        self._add_table("samples", samples, versions)
+        self._values: dict[str, bytes | LogChunk | NDArray[np.generic]] = dict(parts)
+        samples, retired = state.window.samples, state.window.retired_keys
+        self._add_table("samples", samples, state.window.compute_versions())
         for name, rows in zip(("rows", "rows", "means"), state.unlabelled[:3], strict=True):
             checksums = rows["features"].view("<u4").sum(1, np.int64)
             self._add_table(f"unlabelled/{name}", rows, checksums)
@@ -144,7 +149,7 @@ class StateRecords(Mapping[str, bytes]):
 
     def __getitem__(self, key: str) -> bytes:
         value = self._values[key]
-        value = value.to_array() if isinstance(value, DigestChunk) else value
+        value = value.to_array() if isinstance(value, LogChunk) else value
         return value if isinstance(value, bytes) else value.tobytes()
 
     def __contains__(self, key: object) -> bool:
@@ -200,26 +205,37 @@ def _export_header(state: ModelState) -> Arrays:
         "capacity": -1 if state.capacity is None else state.capacity,
         "shares_unlabelled_mean": state.shares_unlabelled_mean,
         "tags_digest": state.tags_digest,
-        # Version 0.3.0 requires it.
-        "training_round_count": 0,
         "feature_count": state.encoder.feature_count,
     }
     return {name: np.asarray(value) for name, value in values.items()}
 
 
-def _export_lengths(window: SampleWindow) -> Arrays:
-    lengths = len(window.samples), window.log.length, len(window.retired_digests)
-    return {"lengths": np.array(lengths, np.int64)}
+def _export_lengths(window: SampleStore) -> Arrays:
+    lengths = len(window.samples), window.log.length, len(window.retired_keys)
+    counts = window.added_count, window.block_count, window.correction_count
+    return {
+        "lengths": np.array([*lengths, *counts, *window.last_run], np.int64),
+        "secret": np.frombuffer(window.secret, np.uint8),
+    }
 
 
-def _import_window(arrays: Arrays, feature_count: int) -> SampleWindow:
-    samples = arrays["samples"].view(create_sample_dtype(feature_count))
-    digests, retired = arrays["digests"].view("<i8"), arrays["retired"].view("<i8")
-    is_complete = [len(samples), len(digests), len(retired)] == arrays["lengths"].tolist()
-    if not is_complete or (samples["index"].view("<u8") >= len(digests)).any():
+def _import_window(arrays: Arrays, feature_count: int) -> SampleStore:
+    is_released = int(arrays["format_version"]) < 4
+    create_dtype = create_released_dtype if is_released else create_sample_dtype
+    samples, lengths = (
+        arrays["samples"].view(create_dtype(feature_count)),
+        arrays["lengths"].tolist(),
+    )
+    entries, retired = arrays["digests"].view("<i8"), arrays["retired"].view("<i8")
+    if [len(samples), len(entries), len(retired)] != lengths[:3]:
         raise ValueError("samples are missing")
-    log = DigestLog().append_digests(digests)
-    return SampleWindow(samples, digests[samples["index"]], log, retired)
+    if is_released:
+        return upgrade_samples(samples, entries, retired)
+    added_count, block_count, correction_count, *run = lengths[3:]
+    validate_blocks(samples, block_count)
+    log, secret = LabelLog().append_entries(entries), arrays["secret"].tobytes()
+    counts = added_count, block_count, correction_count
+    return SampleStore(samples, log, retired, secret, *counts, RowRun(*run))
 
 
 def _export_stream(state: ModelState) -> Arrays:
@@ -253,8 +269,7 @@ def _import_stream(arrays: Arrays, feature_count: int) -> UnlabelledRows:
 
 
 def _export_mean(mean: SharedMean | None) -> Arrays:
-    # Version 0.3.0 refuses an unknown scalar, but ignores an array.
-    values = mean._asdict() | {"other_clock_start": [mean.other_clock_start]} if mean else {}
+    values = mean._asdict() if mean else {}
     return {f"mean.{name}": np.asarray(value) for name, value in values.items()}
 
 
@@ -284,7 +299,7 @@ def _import_version_1(arrays: Arrays) -> ModelState:
     history = select_prefix("memory", arrays)
     return ModelState(
         encoder,
-        SampleWindow.import_samples(**select_prefix("window", arrays)),
+        upgrade_version_1(**select_prefix("window", arrays)),
         unlabelled.add_rows(arrays["unlabelled.features"]),
         _import_history(history) if history else None,
         mode=cast(Mode, str(arrays["mode"])),

@@ -30,8 +30,9 @@ class FitKey(NamedTuple):
     @classmethod
     def from_state(cls, state: ModelState) -> "FitKey":
         settings = state.encoder, state.history, state.mode, state.capacity, state.parameters
-        labels = state.window.samples["label"].astype(np.int8).tobytes()
-        return cls(settings, state.window.log.length, labels, state.unlabelled.refresh_index)
+        window, refresh_index = state.window, state.unlabelled.refresh_index
+        labels = window.samples["label"].astype(np.int8).tobytes()
+        return cls((*settings, window.correction_count), window.added_count, labels, refresh_index)
 
     def is_near(self, later: "FitKey") -> bool:
         """Whether `later` is the same state, apart from a few more samples of known classes."""

@@ -18,7 +18,13 @@ from protoblend.site.client.state import Outbox
 from protoblend.site.encoder import Encoder, FeatureEncoder, MissingEncoder
 from protoblend.site.model import SiteModel
 from protoblend.site.onnx_encoder import OnnxEncoder
-from protoblend.site.state.label_ledger import LabelLedger, Layer, ReleasedSource
+from protoblend.site.state.label_table import Batch, LabelTable
+from protoblend.site.state.label_upgrade import (
+    Layer,
+    ReleasedSource,
+    upgrade_layers,
+    upgrade_sources,
+)
 from protoblend.site.state.row_history import RowLayout
 
 _Value = TypeVar("_Value")
@@ -26,7 +32,7 @@ _Value = TypeVar("_Value")
 # The store's own records are named `site/NAME/HASH`. All others are the model's.
 _KEY_PREFIX = "site/"
 _HISTORY_PREFIX = "history/"
-_LABEL_HOUR_PREFIX = "label_hour_"
+_LABEL_BATCH_PREFIX = "label_batch_"
 _CHECKPOINT_PREFIXES = ("unlabelled/", _HISTORY_PREFIX)
 
 
@@ -40,14 +46,11 @@ class SiteSettings(msgspec.Struct):
     awaits_receipt: bool = False
     # Whether the agent's rows have times without an offset, which it records as UTC.
     has_naive_times: bool = False
-    # Whether another column, such as a Unix time, shows that those times are not in UTC.
-    has_local_times: bool = False
     # The values of the cluster's space definitions, by key.
     definitions: dict[str, str] = {}
     # What was applied to the user's encoder, and that encoder's space.
     applied_plan: tuple[spaces.SpacePlan, str] | None = None
-    # The space in which the site keeps its own columns, whatever the definitions say, because its
-    # peers send none. Empty if it follows them, and None until it has received one.
+    # The space in which version 0.3.1 kept the site against the definitions. The site leaves it.
     legacy_space: str | None = None
     # None if the recorded rows have exactly the model's features.
     row_layout: RowLayout | None = None
@@ -70,9 +73,9 @@ class SiteContent:
         self.legacy_row_digests: bytes | None = None
         # The int64 digests of the samples that unmerged logs have had. They outlast a reset.
         self.merged_digests = b""
-        self.label_ledger = LabelLedger()
-        # The sources of version 0.3.0, until the next import of labels moves them to the ledger.
-        self.released_label_sources: dict[str, ReleasedSource] = {}
+        self.label_table = LabelTable()
+        # See `RowHistory.expire_rows`.
+        self.row_arrival_times: dict[int, float] = {}
         # The records of each prefix at its last checkpoint. The next save renews an absent one.
         self._checkpoints: dict[str, dict[str, bytes]] = {}
         self._encoded_values: dict[str, tuple[object, str, bytes]] = {}
@@ -121,8 +124,8 @@ class SiteContent:
             "space": SiteSettings(
                 definitions=self.settings.definitions, applied_plan=self.settings.applied_plan
             ),
-            "label_sources": self.released_label_sources or None,
-            "label_spans": self.label_ledger.latest_spans or None,
+            "label_spans": self.label_table.latest_spans or None,
+            "row_arrival_times": self.row_arrival_times or None,
             "feature_names": self.settings.feature_names,
             "outbox": (
                 msgspec.structs.replace(self.outbox, pending=None),
@@ -140,8 +143,8 @@ class SiteContent:
             rows = zip(upload.classes, upload.get_prototypes(), strict=True)
             values |= {f"prototype_{label}": row.tobytes() for label, row in rows}
         values |= {
-            f"{_LABEL_HOUR_PREFIX}{hour}": layers
-            for hour, layers in self.label_ledger.hours.items()
+            f"{_LABEL_BATCH_PREFIX}{serial}": batch
+            for serial, batch in self.label_table.batches.items()
         }
         for name in self._encoded_values.keys() - values.keys():
             del self._encoded_values[name]
@@ -166,17 +169,7 @@ class SiteContent:
         if space := decode_value("space", SiteSettings):
             self.settings.definitions = space.definitions
             self.settings.applied_plan = space.applied_plan
-        # Version 0.3.0 also stored a source that is no string.
-        sources = decode_value("label_sources", dict[Any, ReleasedSource]) or {}
-        self.released_label_sources = {str(name): source for name, source in sources.items()}
-        self.label_ledger = LabelLedger(
-            {
-                int(name.removeprefix(_LABEL_HOUR_PREFIX)): decode_value(name, list[Layer]) or []
-                for name in values
-                if name.startswith(_LABEL_HOUR_PREFIX)
-            },
-            decode_value("label_spans", dict[str, tuple[float, float]]) or {},
-        )
+        self.row_arrival_times = decode_value("row_arrival_times", dict[int, float]) or {}
         # Version 0.2 stored the upload whole.
         self.upload = decode_value("upload", Upload)
         if fields := decode_value("upload_fields", Upload):
@@ -187,6 +180,7 @@ class SiteContent:
         self.legacy_row_digests = values.get("released_row_digests")
         self.merged_digests = values.get("merged_digests", b"")
         self.model = self._import_model(records, values.get("onnx")) if records else None
+        self.label_table = _import_label_table(values, self.model)
         prefixes = _CHECKPOINT_PREFIXES if space else ()
         self._checkpoints = {prefix: _select_records(records, prefix) for prefix in prefixes}
         blend = decode_value("blend", Blend)
@@ -235,6 +229,25 @@ class _Snapshot(Mapping[str, bytes]):
 
     def __len__(self) -> int:
         return len(self._keys)
+
+
+def _import_label_table(values: Mapping[str, bytes], model: SiteModel | None) -> LabelTable:
+    decode = msgspec.msgpack.decode
+    if model and "label_sources" in values:
+        # Version 0.3.0 also stored a source that is no string.
+        sources = decode(values["label_sources"], type=dict[Any, ReleasedSource])
+        sources = {str(name): source for name, source in sources.items()}
+        return upgrade_sources(sources, model.sample_store.samples)
+    batches = {
+        int(name.removeprefix(_LABEL_BATCH_PREFIX)): decode(content, type=Batch)
+        for name, content in values.items()
+        if name.startswith(_LABEL_BATCH_PREFIX)
+    }
+    table = LabelTable(dict(sorted(batches.items())))
+    if spans := values.get("label_spans"):
+        table = table._replace(latest_spans=decode(spans, type=dict[str, tuple[float, float]]))
+    hours = [content for name, content in values.items() if name.startswith("label_hour_")]
+    return upgrade_layers(table, [decode(content, type=list[Layer]) for content in hours])
 
 
 def _select_records(records: Mapping[str, bytes], prefix: str) -> dict[str, bytes]:

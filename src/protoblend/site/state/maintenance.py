@@ -13,6 +13,7 @@ ROW_WRITE_INTERVAL_SECONDS = 30.0
 # The interval grows from the first to the second, because a bus may lose power after an hour.
 CHECKPOINT_INTERVALS_SECONDS = 1800.0, 86400.0
 _CHECKPOINT_INTERVAL_RATIO = 12
+EXPIRY_INTERVAL_SECONDS = 3600.0
 _POLL_INTERVAL_SECONDS = 1.0
 
 _logger = logging.getLogger("protoblend.site")
@@ -21,8 +22,17 @@ _logger = logging.getLogger("protoblend.site")
 async def run_maintenance(state: SavedModel, store: SiteStore) -> None:
     """Run until cancelled."""
     await asyncio.gather(
-        _write_checkpoints(state), _write_rows(state, store), _poll_directory(state, store)
+        _write_checkpoints(state),
+        _write_rows(state, store),
+        _expire_rows(state),
+        _poll_directory(state, store),
     )
+
+
+async def _expire_rows(state: SavedModel) -> None:
+    while True:
+        await asyncio.to_thread(state.expire_rows)
+        await asyncio.sleep(EXPIRY_INTERVAL_SECONDS)
 
 
 async def _write_checkpoints(state: SavedModel) -> None:

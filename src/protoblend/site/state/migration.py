@@ -1,16 +1,23 @@
 """Reads the three state files of version 0.1, and renames them once their content is stored."""
 
+import hashlib
 import logging
+import math
 import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+import numpy as np
+from numpy.typing import ArrayLike
+
 from protoblend.protocol.blends import Blend
 from protoblend.site.client.state import Outbox
 from protoblend.site.client.state_file import open_database, read_state_file
+from protoblend.site.encoder import convert_features
 from protoblend.site.errors import StateError
 from protoblend.site.model import SiteModel
+from protoblend.site.model.samples import create_samples
 from protoblend.site.state.record_log import archive_file
 
 _Content = TypeVar("_Content")
@@ -68,6 +75,28 @@ class LegacyStateFiles:
             _logger.warning("%s is damaged: %s", path, error)
             self._damaged_names.add(name)
             return None
+
+
+def remove_learned_rows(
+    model: SiteModel,
+    row_digests: bytes,
+    features: ArrayLike,
+    labels: ArrayLike,
+    times: ArrayLike | None,
+) -> tuple[ArrayLike, ArrayLike, ArrayLike]:
+    """Leave out the samples that version 0.1 learned and evicted. Raises `ValueError`."""
+    samples = create_samples(convert_features(features, model.encoder.feature_count), labels, times)
+    contents = (
+        f"{label} {None if math.isnan(seconds) else seconds} ".encode() + row.tobytes()
+        for (label, seconds), row in zip(
+            samples[["label", "time"]].tolist(), samples["features"], strict=True
+        )
+    )
+    digests = np.array([hashlib.blake2b(item, digest_size=8).digest() for item in contents], "S8")
+    learned = np.frombuffer(row_digests, "S8")
+    is_kept = learned.take(learned.searchsorted(digests), mode="clip") != digests
+    samples = samples[is_kept | np.isin(samples["digest"], model.sample_store.samples["digest"])]
+    return samples["features"], samples["label"], samples["time"]
 
 
 def _read_row_digests(path: Path) -> bytes:

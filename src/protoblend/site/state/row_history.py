@@ -2,10 +2,12 @@
 
 Time is divided into intervals, and the first row of each is kept. The interval decides the row's
 slot in the file, so each row is written once, and a wrong time affects only one slot. A write may
-be torn: a slot that fails its checksum is empty. See journal/late-labels.md.
+be torn: a slot that fails its checksum is empty. An expired row is overwritten with zeros.
+See journal/late-labels.md.
 """
 
 import contextlib
+import glob
 import logging
 import math
 import os
@@ -13,7 +15,7 @@ import struct
 import threading
 import time
 import zlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -145,6 +147,37 @@ class RowHistory:
         yield from self._select_columns(self._read_slots(None))
         yield from [(row.time, row.features) for row, _ in self._pending_rows]
 
+    def expire_rows(self, arrival_times: Mapping[int, float]) -> dict[int, float]:
+        """Erase the rows and archives that have been stored for `RETENTION_SECONDS`.
+
+        A recording's rows have earlier times than the device, so the retention starts when this
+        method first finds a row of their hour. `arrival_times` has that time for each hour, and the
+        result replaces it. Raises `OSError`.
+        """
+        self.write_rows()
+        now, remaining = float(time.time()), dict[int, float]()
+        with self._write_lock:
+            if self._is_file_obsolete or not self._is_writable():
+                return dict(arrival_times)
+            for name in glob.glob(f"{FILE_NAME}.replaced-*", root_dir=self._path.parent):
+                if (path := self._path.with_name(name)).stat().st_mtime < now - RETENTION_SECONDS:
+                    path.unlink()
+            with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+                if file.read(_HEADER.size) != self._header:
+                    return remaining
+                for indices, times in self._scan_slots(file.fileno()):
+                    hours, expired_hours = np.nan_to_num(times).clip(-1e15, 1e15) // 3600, []
+                    for hour in map(int, np.unique(hours)):
+                        arrival_time, end_time = arrival_times.get(hour, now), (hour + 1) * 3600
+                        # The device's clock may have been behind when the rows arrived.
+                        start_time = max(arrival_time, end_time if end_time < now else -math.inf)
+                        if now - start_time < RETENTION_SECONDS:
+                            remaining[hour] = arrival_time
+                        else:
+                            expired_hours.append(hour)
+                    self._erase_slots(indices[np.isin(hours, expired_hours)])
+        return remaining
+
     def select_features(self, indices: Sequence[int]) -> RowLayout:
         """Keep only these features, without writing. Returns the layout to open the file with."""
         with self._write_lock, self._lock:
@@ -220,14 +253,31 @@ class RowHistory:
                         yield row
 
     def _list_written_slots(self, descriptor: int) -> Iterator[int]:
-        """Yield the index of each slot that is not all zeros. Most are, unless rows are dense."""
+        for indices, _ in self._scan_slots(descriptor):
+            yield from indices.tolist()
+
+    def _scan_slots(
+        self, descriptor: int
+    ) -> Iterator[tuple[NDArray[np.intp], NDArray[np.float64]]]:
+        """Yield batches of the slots that are not all zeros: their indices and unchecked times."""
         size_bytes = self._slot_format.size
         batch_size = _SCAN_SIZE_BYTES // size_bytes
+        time_dtype = np.dtype([("", "<u4"), ("time", "<f8"), ("", f"V{size_bytes - 12}")])
         for start in range(0, self._slot_count, batch_size):
             count = min(batch_size, self._slot_count - start)
             content = os.pread(descriptor, count * size_bytes, self._get_offset(start))
             slots = np.frombuffer(content, f"S{size_bytes}", len(content) // size_bytes)
-            yield from (start + np.flatnonzero(slots != b"")).tolist()
+            indices = np.flatnonzero(slots != b"")
+            yield start + indices, slots.view(time_dtype)["time"][indices]
+
+    def _erase_slots(self, indices: NDArray[np.intp]) -> None:
+        if not len(indices):
+            return
+        with self._path.open("r+b") as file:
+            for run in np.split(indices, np.flatnonzero(np.diff(indices) > 1) + 1):
+                file.seek(self._get_offset(int(run[0])))
+                file.write(bytes(len(run) * self._slot_format.size))
+        sync_path(self._path)
 
     def _select_columns(self, rows: Iterable[_Row]) -> Iterator[tuple[float, NDArray[np.float32]]]:
         indices = np.array(self._layout.indices)

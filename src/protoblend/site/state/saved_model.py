@@ -34,9 +34,9 @@ class SavedModel:
         self._has_failed = False
         # The blend that a restart would find.
         self.saved_blend = store.blend
-        # The model's corrections at the last upload that was built, and that entered the outbox.
-        self._built_corrections: object = None
-        self._sent_corrections: object = None
+        # The `correction_count` of the last upload that was built, and that entered the outbox.
+        self._built_corrections: int | None = None
+        self._sent_corrections: int | None = None
         self._create_locks()
         # A thread that held a lock does not exist in a forked process, which may still count.
         register_fork_handler(self, SavedModel._create_locks)
@@ -92,8 +92,17 @@ class SavedModel:
                     self._has_failed = False
                     self.save()
 
+    def expire_rows(self) -> None:
+        """Erase the recorded rows that are past their retention. A failure is logged."""
+        with self._disk_lock:
+            try:
+                self._store.expire_rows()
+            except OSError as error:
+                _logger.error("cannot erase the expired rows: %s", error)
+
     def save_checkpoint(self) -> None:
         """Save everything, also what can be learned again. A failure is logged."""
+        self.expire_rows()
         with self.change_store() as store:
             store.require_checkpoint()
         if store.row_history:
@@ -116,14 +125,6 @@ class SavedModel:
         with self.change_store() as store:
             store.set_definition(key, value)
 
-    def find_conflicting_space(self) -> str | None:
-        with self._model_lock:
-            return self._store.find_conflicting_space()
-
-    def resolve_conflict(self, has_legacy_sites: bool) -> None:
-        with self.change_store() as store:
-            store.resolve_conflict(has_legacy_sites)
-
     def add_labels(self, labels: LabelPeriods) -> LabelResult:
         """Raises `StateError`."""
         self._store.validate_process()
@@ -142,7 +143,7 @@ class SavedModel:
             with self.change_store() as store, self.lock_model() as model:
                 previous_digest = model.tags_digest
                 upload, shares_mean = model.build_upload(tags), model.shares_unlabelled_mean
-                corrections = model.list_corrections()
+                corrections = model.sample_store.correction_count
                 if previous_digest not in ("", model.tags_digest):
                     store.ignore_earlier_blends()
             if not self._has_failed:

@@ -29,7 +29,7 @@ from protoblend.site.model import SiteModel
 from protoblend.site.model.estimator import compute_tags_digest
 from protoblend.site.state.content import SiteContent, SiteSettings
 from protoblend.site.state.directory_lock import DirectoryLock
-from protoblend.site.state.label_ledger import LabelLedger
+from protoblend.site.state.label_table import LabelTable
 from protoblend.site.state.migration import LegacyStateFiles
 from protoblend.site.state.record_log import RecordLog, archive_file
 from protoblend.site.state.row_history import RowHistory
@@ -83,8 +83,11 @@ class SiteStore(SiteContent):
             )
         self.settings.site_id = site_id
 
-    def set_feature_names(self, names: list[str]) -> None:
-        """New names take the saved ones' positions, as after a rename. The others must not move."""
+    def set_feature_names(self, names: list[str], *, is_rename: bool = False) -> None:
+        """Raises `StateError` unless each saved column provably keeps its index.
+
+        With `is_rename`, the caller declares that new names have the indices of the old ones.
+        """
         saved_names = self.settings.feature_names or names
         keys, saved_keys = map(spaces.normalize_names, (names, saved_names))
         # All names may have another prefix or suffix, such as a unit.
@@ -94,15 +97,40 @@ class SiteStore(SiteContent):
             keys = [keys_by_stem[stem] for stem in stems]
         indices = {name: index for index, name in enumerate(saved_keys)}
         pairs = zip(keys, saved_keys, strict=False)
-        moved_names = [name for name, saved_name in pairs if name in indices and name != saved_name]
-        if moved_names and len(names) == len(saved_names):
-            raise StateError(
-                f"the samples in {self.directory} have their features in another order, which "
-                f"starts with {saved_names[:5]}, and has {moved_names[0]!r} at index "
-                f"{indices[moved_names[0]]}; pass the features in that order, with a renamed one "
-                "at its old index. To give a feature another one's name, rename that one first"
-            )
+        changed_names = [name for name, saved_name in pairs if name != saved_name]
+        if len(names) == len(saved_names):
+            if moved_names := [name for name in changed_names if name in indices]:
+                raise StateError(
+                    f"the samples in {self.directory} have their features in another order, which "
+                    f"starts with {saved_names[:5]}, and has {moved_names[0]!r} at index "
+                    f"{indices[moved_names[0]]}; pass the features in that order, with a renamed "
+                    "one at its old index. To give a feature another one's name, rename that one "
+                    "first"
+                )
+            if len(changed_names) > 1 and not is_rename:
+                raise StateError(
+                    f"{len(changed_names)} feature names, such as {changed_names[0]!r}, are not "
+                    f"those of the state in {self.directory}, which start with {saved_names[:5]}. "
+                    "Pass renamed_features, which maps each old name to its new one"
+                )
         self.settings.feature_names = names
+
+    def rename_features(self, new_names: Mapping[str, str], names: list[str]) -> None:
+        """Replace the saved names that are keys of `new_names`, unless they are already `names`."""
+        if (saved_names := self.settings.feature_names) and saved_names != names:
+            self.settings.feature_names = [new_names.get(name, name) for name in saved_names]
+
+    def set_naive_times(self, has_naive_times: bool) -> None:
+        """The next save retires the recorded rows if their times are of the other kind."""
+        if has_naive_times != self.settings.has_naive_times:
+            self.settings.has_naive_times = has_naive_times
+            if self.model:
+                self._retire_rows(self.model)
+
+    def expire_rows(self) -> None:
+        """Erase the recorded rows that are past their retention. Raises `OSError`."""
+        if self.row_history and not self.is_inherited:
+            self.row_arrival_times = self.row_history.expire_rows(self.row_arrival_times)
 
     def set_outbox(self, outbox: Outbox) -> None:
         self.outbox, settings, receipt = outbox, self.settings, outbox.last_receipt
@@ -156,9 +184,10 @@ class SiteStore(SiteContent):
             elif self.upload and (definition := spaces.describe_encoder(previous)):
                 # The name belongs to the encoder that has uploaded under it.
                 self.settings.definitions.setdefault(definition.key, definition.value)
-        if not spaces.is_same_encoder(encoder, previous):
-            self.settings.legacy_space = ""
         try:
+            if self.settings.legacy_space and spaces.is_same_encoder(encoder, previous):
+                self._update_space_plan()
+            self.settings.legacy_space = None
             self._apply_space_plan(encoder)
         except ValueError as error:
             raise StateError(f"cannot use the model in {self.directory}: {error}") from error
@@ -168,48 +197,13 @@ class SiteStore(SiteContent):
         return self._plan_space(self.encoder)[1]
 
     def set_definition(self, key: str, value: str) -> None:
-        assert self.model
-        space = self.model.encoder.space
-        # Without names, version 0.3.0 asked for the definition of an encoder, but not of columns.
-        is_new = (
-            key == SpaceDefinition(space, "columns", "").key
-            and key not in self.settings.definitions
-        )
-        if self.settings.legacy_space is None or (is_new and self._has_unnamed_columns):
-            self.settings.legacy_space = space if self.upload and self.upload.space == space else ""
         self.settings.definitions[key] = value
-        self._update_space_plan(keeps_blends=False)
-
-    def find_conflicting_space(self) -> str | None:
-        """Return the space in which the site could have peers that contradict the definitions."""
-        plan, _ = self._plan_space(self.encoder)
-        space = self.settings.legacy_space or plan.space
-        return None if plan == spaces.SpacePlan(space) else space
-
-    def resolve_conflict(self, has_legacy_sites: bool) -> None:
-        """Follow the definitions, unless the site's peers send none and have its own columns.
-
-        A site without names also stays in the space that it has shared, unless a blend contradicts.
-        """
-        assert self.model
-        if space := self.find_conflicting_space():
-            plan, _ = self._plan_space(self.encoder)
-            is_matching = spaces.match_blend_order(
-                self.encoder, self.model.encoder, plan, self.comparable_upload, self.blend
-            )
-            keeps_columns = bool(self.settings.legacy_space) if is_matching is None else is_matching
-            may_stay = has_legacy_sites or (
-                self.settings.legacy_space and self._has_unnamed_columns
-            )
-            self.settings.legacy_space = space if may_stay and keeps_columns else ""
-            self._update_space_plan(keeps_blends=bool(is_matching) and not has_legacy_sites)
+        self._update_space_plan()
 
     def replace_model(self, model: SiteModel) -> None:
         """The next save keeps the previous state and its recorded rows in renamed files."""
         self._switch_model(model)
-        self.label_ledger, self.released_label_sources = LabelLedger(), {}
-        self.settings.row_layout = None
-        self._open_row_history(model).mark_file_obsolete()
+        self._retire_rows(model)
 
     def select_features(self, indices: Sequence[int]) -> None:
         """Keep only these columns of every sample and row, and switch to their default encoder."""
@@ -307,6 +301,11 @@ class SiteStore(SiteContent):
     def _has_unnamed_columns(self) -> bool:
         return not self.settings.feature_names and is_untrained_encoder(self.encoder)
 
+    def _retire_rows(self, model: SiteModel) -> None:
+        self.label_table, self.row_arrival_times = LabelTable(), {}
+        self.settings.row_layout = None
+        self._open_row_history(model).mark_file_obsolete()
+
     def _open_row_history(self, model: SiteModel) -> RowHistory:
         feature_count, layout = model.encoder.feature_count, self.settings.row_layout
         self.row_history = RowHistory(self.directory, feature_count, layout, self._is_writable)
@@ -322,21 +321,19 @@ class SiteStore(SiteContent):
         if self.model and self.model.can_predict:
             self._log.archive_records("replaced")
         self.model, self.settings.applied_plan = model, None
-        self.settings.legacy_space = self.settings.legacy_space and ""
 
     def _plan_space(
         self, encoder: FeatureEncoder
     ) -> tuple[spaces.SpacePlan, list[SpaceDefinition]]:
         return spaces.plan_space(encoder, self.settings.feature_names, self.settings.definitions)
 
-    def _update_space_plan(self, *, keeps_blends: bool) -> None:
+    def _update_space_plan(self) -> None:
         assert self.model
         previous_plan = self.settings.applied_plan
         self._apply_space_plan(self.encoder)
         if self.settings.applied_plan != previous_plan:
-            if not keeps_blends:
-                # They came from embeddings with another meaning.
-                self.model.forget_blends()
+            # They came from embeddings with another meaning.
+            self.model.forget_blends()
             self.ignore_earlier_blends()
             if self._has_unnamed_columns:
                 _logger.warning("pass feature_names, to share with the sites that have them")
@@ -353,9 +350,7 @@ class SiteStore(SiteContent):
         names = self.settings.feature_names
         if names and len(names) != encoder.feature_count:
             self.settings.feature_names = None
-        legacy_space = self.settings.legacy_space
-        plan = spaces.SpacePlan(legacy_space) if legacy_space else self._plan_space(encoder)[0]
-        current = self.model.encoder
+        plan, current = self._plan_space(encoder)[0], self.model.encoder
         current_plan = (self.settings.applied_plan or [spaces.SpacePlan(current.space)])[0]
         if plan != current_plan or not spaces.is_same_encoder(encoder, self.encoder):
             self.model.set_encoder(spaces.apply_plan(encoder, plan))

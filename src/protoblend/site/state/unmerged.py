@@ -13,7 +13,10 @@ from pathlib import Path
 
 import numpy as np
 
-from protoblend.site.model.digests import LABEL_BITS
+from protoblend.site.labels import NO_LABEL
+from protoblend.site.model.blocks import FIRST_BLOCK, LATER_BLOCK
+from protoblend.site.model.label_log import LABEL_BITS
+from protoblend.site.model.samples import select_columns
 from protoblend.site.state.content import SiteContent
 from protoblend.site.state.record_log import RecordLog
 
@@ -30,7 +33,8 @@ def create_unmerged_log(directory: Path) -> RecordLog:
 def encode_sample_digests(content: SiteContent) -> bytes:
     if not content.model:
         return b""
-    return content.model.sample_window.compute_current_digests().astype("<i8").tobytes()
+    samples = content.model.sample_store.samples
+    return bytes((samples["key"] | samples["label"]).astype("<i8").tobytes())
 
 
 def save_unmerged_log(log: RecordLog, records: Mapping[str, bytes], loaded_digests: bytes) -> None:
@@ -57,25 +61,24 @@ def _merge_samples(content: SiteContent, other: SiteContent, loaded_digests: byt
         raise ValueError("there is no model")
     if content.settings.site_id != other.settings.site_id:
         raise ValueError(f"they belong to site {other.settings.site_id!r}")
-    samples = other.model.get_current_samples()
-    features, labels, times = samples["features"], samples["label"], samples["time"]
+    samples, store = other.model.sample_store.samples, content.model.sample_store
+    digests, indices = samples["key"] | samples["label"], list(range(other.encoder.feature_count))
     names, other_names = content.settings.feature_names, other.settings.feature_names
     if names and other_names:
         with contextlib.suppress(ValueError):
-            features, other_names = features[:, list(map(other_names.index, names))], names
-    if names != other_names:
+            indices, other_names = list(map(other_names.index, names)), names
+    if names != other_names or len(indices) != content.encoder.feature_count:
         raise ValueError("they have other features")
-    digests = other.model.sample_window.compute_current_digests()
+    samples = select_columns(samples, np.array(indices))
     merged_digests = np.frombuffer(content.merged_digests, "<i8")
     is_new = ~np.isin(digests, merged_digests)
     # The other state may have started as a copy of this one, before corrections or a reset.
     is_loaded = is_new & np.isin(digests, np.frombuffer(loaded_digests, "<i8"))
-    is_added, is_retired = content.model.sample_window.find_known_rows(features, times)
+    is_added = store.log.find_labels(samples["key"]) != NO_LABEL
+    is_retired = ~is_added & store.find_retired_keys(samples["key"])
     is_new &= ~(is_loaded & (is_added | is_retired[is_loaded].any()))
-    if other.upload and other.upload.classes:
-        content.model.adopt_blocks(other.model)
-    is_untimed, is_timed = is_new & np.isnan(times), is_new & ~np.isnan(times)
-    content.model.set_labels(features[is_untimed], labels[is_untimed])
-    content.model.set_labels(features[is_timed], labels[is_timed], times[is_timed])
+    samples["is_direct"] = True
+    samples["exposure"] = LATER_BLOCK if other.upload and other.upload.classes else FIRST_BLOCK
+    content.model.sample_store = store.set_labels(samples[is_new])[0]
     merged_digests = merged_digests[~np.isin(merged_digests >> LABEL_BITS, digests >> LABEL_BITS)]
     content.merged_digests = np.append(merged_digests, digests).astype("<i8").tobytes()

@@ -8,14 +8,15 @@ import random
 import numpy as np
 import pytest
 
-from protoblend import AuthenticationError, StateError, create_encoder
+from protoblend import AuthenticationError, StateError
+from protoblend.site.model import estimator
+from protoblend.site.model.blocks import find_complete_blocks
 from protoblend.site.state.record_log import FILE_NAMES
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
 from tests.support.faults.scenarios import create_matrix
 from tests.support.mock_cluster import TOKEN
 
-# There are fewer samples than features, so the samples are linearly independent.
 SAMPLE_COUNT, FEATURE_COUNT, STEP_COUNT = 60, 80, 25
 
 
@@ -54,20 +55,29 @@ def read_saved_rows(directory):
         return set(map(bytes, store.model.get_samples()[0]))
 
 
-def compute_sample_weights(uploads, features):
-    """Return the weight of each sample in each prototype that was ever uploaded."""
-    prototypes = np.concatenate([upload.get_prototypes() for upload in uploads if upload.classes])
-    embeddings = create_encoder(FEATURE_COUNT).encode(features)
-    weights = np.linalg.lstsq(embeddings.T, prototypes.T, rcond=None)[0].T
-    assert np.allclose(weights @ embeddings, prototypes, atol=1e-3)
-    return weights
+def record_blocks(monkeypatch):
+    """Return the blocks behind each prototype that is built, as sets of rows, by its bytes."""
+    blocks, compute_prototypes = {}, estimator.compute_prototypes
+
+    def compute_and_record(store, encoder):
+        prototypes, samples = compute_prototypes(store, encoder), store.samples
+        samples = samples[find_complete_blocks(samples["block"], samples["digest"])]
+        for label, mean in zip(prototypes.labels, prototypes.means, strict=True):
+            blocks[mean.astype("<f4").tobytes()] = {
+                frozenset(map(bytes, samples["features"][samples["block"] == block]))
+                for block in samples["block"][samples["label"] == label]
+            }
+        return prototypes
+
+    monkeypatch.setattr(estimator, "compute_prototypes", compute_and_record)
+    return blocks
 
 
 @pytest.mark.parametrize("seed", create_matrix(range(20), quick=["12"]))
 async def test_no_label_is_lost_no_sample_is_isolated_and_counts_continue(
     cluster, call_agent, tmp_path, monkeypatch, seed
 ):
-    generator = random.Random(seed)
+    generator, blocks = random.Random(seed), record_blocks(monkeypatch)
     labels = np.array([0, 1, 2] * 3 + generator.choices(range(3), k=SAMPLE_COUNT - 9))
     features = draw_features(labels, seed, FEATURE_COUNT)
     await call_agent(format_rows(features[:9], labels[:9]), "--shadow")
@@ -112,8 +122,6 @@ async def test_no_label_is_lost_no_sample_is_isolated_and_counts_continue(
         assert confirmed_rows <= read_saved_rows(tmp_path / "state"), (step, fault)
 
     # Prototypes weigh samples in disjoint groups of three, so no combination of them isolates one.
-    weights = compute_sample_weights(cluster.uploads.values(), features)
-    _, singular_values, directions = np.linalg.svd(weights, full_matrices=False)
-    leverages = np.square(directions[singular_values > 1e-3]).sum(axis=0)
-    assert (leverages > 0.01).sum() > 20
-    assert leverages.max() < 1 / 3 + 0.01
+    prototypes = (row for upload in cluster.uploads.values() for row in upload.get_prototypes())
+    published = set().union(*(blocks[row.tobytes()] for row in prototypes))
+    assert len(set().union(*published)) == 3 * len(published) > 20

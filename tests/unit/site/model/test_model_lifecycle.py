@@ -138,12 +138,13 @@ def test_other_files_are_refused(model, tmp_path):
     path = tmp_path / "model.npz"
     model.save(path)
     content, arrays = path.read_bytes(), dict(np.load(path))
-    for corrupt in (b"", content[:-100], content[:2000] + b"\xff" * 8 + content[2008:]):
+    offset = content.index(arrays["samples"].tobytes())
+    for corrupt in (b"", content[:-100], content[:offset] + b"\xff" * 8 + content[offset + 8 :]):
         path.write_bytes(corrupt)
         with pytest.raises(ValueError, match="is not a protoblend-site-model file"):
             SiteModel.load(path)
     for change, message in (
-        ({"format_version": 4}, "format_version is 4"),
+        ({"format_version": 5}, "format_version is 5"),
         ({"format": "protoblend-encoder"}, "its format is 'protoblend-encoder'"),
         ({"mode": np.array([{}])}, "allow_pickle"),
     ):

@@ -1,11 +1,14 @@
-"""No series of uploads reveals more than the means of blocks of three, and one mean a day."""
+"""No series of uploads reveals a sample, or more than one unlabelled mean a day."""
+
+import itertools
 
 import numpy as np
 import pytest
 
 from protoblend import SiteModel, create_encoder
+from protoblend.site.model import samples
 from protoblend.site.model.shared_mean import DAY_SECONDS
-from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.samples import Observer, set_labels
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
@@ -25,28 +28,77 @@ def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
             model = model.create_successor(encoder)
         return np.abs(sum(sums) / 3 - np.array(sums) - rows).max()
 
-    assert compute_recovery_error([6] * 4) > 0.01
+    assert compute_recovery_error([6] * 4) > 0.5
     error = compute_recovery_error([6, 5, 4, 3])
-    assert error > 0.01
+    assert error > 0.5
 
 
-def test_uploads_of_a_training_site_depend_only_on_the_means_of_its_blocks():
-    means, deviations = np.random.default_rng(0).normal(size=(2, 4, 8))
+def test_blend_changes_no_prototype_of_a_training_site():
+    rows, encoder = (
+        np.random.default_rng(0).normal(size=(12, 8)),
+        create_encoder(8, 6, trains_locally=True),
+    )
+    model = SiteModel(encoder)
+    model.add_samples(rows, np.tile(np.arange(4), 3))
+    expected = model.build_upload().prototypes
+    model.apply_blend(create_blend(encoder, rows[:4], range(4)))
+    assert model.build_upload().prototypes == expected
 
-    def compute_difference(trains_locally):
-        """Both sites have one block in each class, with the same mean."""
-        encoder, prototypes = create_encoder(8, 6, trains_locally=trains_locally), []
-        for spread in (0.1, 1.0):
-            model = SiteModel(encoder)
-            rows = [means + sign * spread * deviations for sign in (-1, 0, 1)]
-            model.add_samples(np.concatenate(rows), np.tile(np.arange(4), 3))
-            model.apply_blend(create_blend(encoder, means, range(4)))
-            prototypes.append(model.build_upload().get_prototypes())
-        return np.abs(prototypes[0] - prototypes[1]).max()
 
-    assert compute_difference(trains_locally=False) < 1e-4
-    difference = compute_difference(trains_locally=True)
-    assert difference < 1e-4
+def create_observer(seed, row_count=24):
+    """Return it with a model. Its estimator needs far more features than there are blocks."""
+    rows = np.random.default_rng(seed).normal(size=(row_count, 1024))
+    return Observer(rows), SiteModel(create_encoder(1024))
+
+
+@pytest.mark.parametrize("window_size", [15, 2048])
+@pytest.mark.parametrize("event", ["correction", "reset"])
+def test_corrections_and_resets_reveal_little_more_than_a_block(monkeypatch, event, window_size):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
+    (observer, model), random = create_observer(0), np.random.default_rng(1)
+    for step in range(25):
+        if event == "reset" and step % 3 == 0:
+            model = SiteModel.from_records(model.create_successor(model.encoder).export_records())
+        rows = observer.rows[random.choice(24, 6, replace=False)]
+        set_labels(model, rows, random.integers(-(event == "correction"), 2, 6))
+        observer.observe_upload(model)
+    assert len(observer.sums) > 25
+    assert observer.compute_min_error() > 0.65
+
+
+def test_repeated_deletions_do_not_average_the_noise_out():
+    observer, model = create_observer(0, 7)
+    for indices in 2 * [*itertools.combinations(range(7), 3)]:
+        model = SiteModel(model.encoder)
+        model.add_samples(observer.rows[list(indices)], [1] * 3)
+        observer.observe_upload(model)
+    assert observer.compute_min_error() > 0.4
+
+
+def test_noise_cannot_be_projected_out_of_a_wide_embedding():
+    rows, encoder = np.random.default_rng(0).normal(size=(3, 8)), create_encoder(8, 512)
+    model = SiteModel(encoder)
+    model.add_samples(rows, [1] * 3)
+    assert np.std(encoder.decode(model.build_upload().get_prototypes()) - rows.mean(axis=0)) > 0.15
+
+
+@pytest.mark.parametrize(("decimal_count", "is_repeatable"), [(0, False), (4, True)])
+def test_noise_of_guessable_rows_has_a_secret_seed(decimal_count, is_repeatable):
+    rows, uploads = np.random.default_rng(0).normal(size=(9, 40)).round(decimal_count), []
+    for _ in range(2):
+        model = SiteModel(create_encoder(40))
+        model.add_samples(rows, [1] * 9, np.arange(9))
+        uploads.append(model.build_upload())
+        assert SiteModel.from_records(model.export_records()).build_upload() == uploads[-1]
+    assert (uploads[0] == uploads[1]) == is_repeatable
+
+
+def test_held_reading_is_as_hidden_as_one_row_of_a_block():
+    rows, model = np.random.default_rng(0).normal(size=(3, 512)), SiteModel(create_encoder(512))
+    model.add_samples(rows[[0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0, 2]], [1] * 12, ids=range(12))
+    upload = model.build_upload()
+    assert upload.sample_counts == (12,)
+    assert np.std(upload.get_prototypes() - rows[0]) > 0.82
 
 
 def test_device_that_boots_in_1970_publishes_one_mean_a_day(monkeypatch):
@@ -92,25 +144,19 @@ def test_samples_with_other_columns_after_resets_are_as_hidden_as_in_one_block()
     assert error > 0.9 * np.std(rows[:3] - rows[:3].mean(axis=0))
 
 
-def test_noise_of_a_block_is_small_and_stays_through_restarts_and_resets():
-    rows, encoder = np.random.default_rng(0).normal(size=(33, 64)), create_encoder(64)
-    model, prototypes = SiteModel(encoder), []
-    model.add_samples(rows[30:], [1] * 3)
-    for step in 1, -1, 1:
-        model = model.create_successor(encoder)
-        model.add_samples(rows[:30][::step], [1] * 30)
-        model = SiteModel.from_records(model.export_records())
-        prototypes.append(model.build_upload().get_prototypes()[0])
-    assert np.ptp(prototypes, axis=0).max() < 1e-6
+def test_noise_is_small_and_stays_through_restarts_and_new_samples(tmp_path):
+    rows, model = np.random.default_rng(0).normal(size=(35, 64)), SiteModel(create_encoder(64))
+    model.add_samples(rows[:30], [1] * 30)
+    [prototype] = model.build_upload().get_prototypes()
     # The standard error of the mean is 0.18.
-    assert 0.05 < np.std(prototypes[0] - rows[:30].mean(axis=0)) < 0.15
+    assert 0.05 < np.std(prototype - rows[:30].mean(axis=0)) < 0.15
+    model.add_samples(rows[30:], [1, 1, 2, 2, 2])
+    model.save(tmp_path / "model")
+    assert np.array_equal(
+        SiteModel.load(tmp_path / "model").build_upload().get_prototypes()[0], prototype
+    )
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="sample_leak_after_deletion: a new state directory has no record of earlier blocks",
-)
 def test_samples_that_are_added_again_after_deletions_of_the_state_cannot_be_isolated():
     rows, encoder, sums = np.random.default_rng(1).normal(size=(4, 8)), create_encoder(8), []
     for index in range(4):
@@ -118,5 +164,4 @@ def test_samples_that_are_added_again_after_deletions_of_the_state_cannot_be_iso
         model.add_samples(np.delete(rows, index, 0), [1] * 3)
         sums.append(3 * model.build_upload().get_prototypes()[0])
     error = np.abs(sum(sums) / 3 - np.array(sums) - rows).max()
-    with check_promise():
-        assert error > 0.01
+    assert error > 0.5

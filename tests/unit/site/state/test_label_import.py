@@ -11,10 +11,10 @@ from protoblend import create_encoder
 from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
 from protoblend.site.model import samples
 from protoblend.site.state.label_import import import_labels
-from protoblend.site.state.label_ledger import ReleasedSource
+from protoblend.site.state.label_upgrade import ReleasedSource, upgrade_sources
 from protoblend.site.state.row_history import RowHistory
 from protoblend.site.state.store import SiteStore
-from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.samples import select_published
 
 START = 1_800_000_000
 # So few rows in an hour that each labelled one becomes a sample.
@@ -297,10 +297,13 @@ def test_label_from_0_3_0_stays_while_a_source_may_have_given_it(store, replace,
     times = [START + 3600 * 50]
     store.model.add_samples(create_rows(store, times), [3], times)
     door_span = get_span(49, 51) if is_door_newer else get_span(51, 51)
-    store.released_label_sources = {
-        "staff.csv": ReleasedSource([get_span(50, 50)], get_span(50, 50)),
-        "door.csv": ReleasedSource([get_span(49, 51)], door_span),
-    }
+    upgrade_store(
+        store,
+        {
+            "staff.csv": ReleasedSource([get_span(50, 50)], get_span(50, 50)),
+            "door.csv": ReleasedSource([get_span(49, 51)], door_span),
+        },
+    )
     add_labels(store, create_hour(60, 1), "door.csv")
     periods = [create_hour(hour, 1)[0] for hour in (48, 49, 51)]
     add_labels(store, periods, "door.csv", replace)
@@ -345,9 +348,8 @@ def test_repeated_imports_keep_a_correction_through_an_upgrade(tmp_path, release
     times = list(range(*span, STEP_SECONDS))
     with open_store(tmp_path) as store:
         record_rows(store, times)
-        for source, label in source_labels[:released_source_count]:
-            store.model.add_samples(create_rows(store, times[::2]), 6 * [label], times[::2])
-            store.released_label_sources[source] = ReleasedSource([span], span)
+        sources, labels = zip(*source_labels[:released_source_count], strict=True)
+        add_released_labels(store, times[::2], labels[-1], sources, span)
         for source, label in source_labels[released_source_count - 1 :]:
             add_labels(store, [(*span, label)], source)
     for _ in range(3):
@@ -360,8 +362,12 @@ def test_repeated_imports_keep_a_correction_through_an_upgrade(tmp_path, release
 def add_released_labels(store, times, label, sources, span, latest_span=None):
     """Leave the state of imports by version 0.3.0, of which the last gave `label`."""
     store.model.add_samples(create_rows(store, times), len(times) * [label], times)
-    for source in sources:
-        store.released_label_sources[source] = ReleasedSource([span], latest_span or span)
+    upgrade_store(store, dict.fromkeys(sources, ReleasedSource([span], latest_span or span)))
+
+
+def upgrade_store(store, sources):
+    store.model.sample_store.samples["is_direct"] = False
+    store.label_table = upgrade_sources(sources, store.model.sample_store.samples)
 
 
 @pytest.mark.parametrize(
@@ -398,21 +404,8 @@ def test_sample_of_an_unknown_source_marks_no_period_as_edited(tmp_path):
         assert get_labels(store) == dict.fromkeys(times, 3)
 
 
-@pytest.mark.parametrize(
-    "replace",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=BrokenPromiseError,
-                reason="first_edit_counts_as_repeat: 0.3.0 did not store each source's labels",
-            ),
-        ),
-    ],
-)
-def test_first_edit_of_a_line_from_0_3_0_overrides_another_source(tmp_path, replace):
+def test_first_edit_of_a_line_from_0_3_0_overrides_a_newer_label_only_on_request(tmp_path, caplog):
+    """Version 0.3.0 did not store the line, so its edit has the bytes of its repetition."""
     span = START, START + 3600
     times = list(range(*span, STEP_SECONDS))
     with open_store(tmp_path) as store:
@@ -420,10 +413,12 @@ def test_first_edit_of_a_line_from_0_3_0_overrides_another_source(tmp_path, repl
         # In 0.3.0, "door" gave the label 7, and "staff" corrected it to 4.
         add_released_labels(store, times[::2], 4, ["door", "staff"], span)
         add_labels(store, [(*span, 3)], "staff")
+        assert not caplog.text
+        add_labels(store, [(*span, 8)], "door")
         assert get_labels(store) == dict.fromkeys(times, 3)
-        add_labels(store, [(*span, 8)], "door", replace)
-        with check_promise():
-            assert get_labels(store) == dict.fromkeys(times, 8)
+        assert "12 rows keep the newer label of another source" in caplog.text
+        add_labels(store, [(*span, 8)], "door", replace=True)
+        assert get_labels(store) == dict.fromkeys(times, 8)
 
 
 @pytest.mark.parametrize(("label", "expected_count"), [(3, 0), (18, SAMPLES_PER_LABEL_AND_HOUR)])
@@ -440,7 +435,7 @@ def test_evicted_samples_from_0_3_0_are_replaced_only_by_a_correction(
         assert result.changed_sample_count == expected_count
 
 
-def test_correction_restores_evicted_samples_in_their_blocks(tmp_path, monkeypatch):
+def test_correction_restores_and_publishes_evicted_samples(tmp_path, monkeypatch):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
     span = START, START + 40 * 3600
     times = list(range(*span, STEP_SECONDS))
@@ -452,8 +447,7 @@ def test_correction_restores_evicted_samples_in_their_blocks(tmp_path, monkeypat
     with open_store(tmp_path) as store:
         labels = get_labels(store)
         assert [seconds for seconds in labels if labels[seconds] == 18] == times[1:11]
-        published = store.model.sample_window.select_published()
-        assert published["time"][published["label"] == 18].tolist() == times[3:9]
+        assert np.count_nonzero(select_published(store.model)["label"] == 18) == 9
         assert add_labels(store, periods, "staff").changed_sample_count == 0
 
 

@@ -3,13 +3,18 @@ import time
 import numpy as np
 import pytest
 
+from protoblend import create_encoder
+from protoblend.site.labels import create_periods
+from protoblend.site.state import maintenance
+from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.row_history import (
     FILE_NAME,
     MAX_SIZE_BYTES,
     RETENTION_SECONDS,
     RowHistory,
 )
-from tests.support.promises import BrokenPromiseError, check_promise
+from protoblend.site.state.store import SiteStore
+from tests.support.cluster import wait_until
 
 
 def add_rows(history, times, feature_count=4):
@@ -105,9 +110,8 @@ def test_order_of_a_live_batch_makes_no_row_ambiguous(
         for times in np.split(start + offsets, call_count):
             add_rows(history, times, feature_count)
     times = history.read_times()
-    with check_promise():
-        assert len(times) == 80 // history.interval_seconds
-        assert not history.find_ambiguous_rows(times).any()
+    assert len(times) == 80 // history.interval_seconds
+    assert not history.find_ambiguous_rows(times).any()
 
 
 @pytest.mark.parametrize("period_seconds", [1, 7])
@@ -134,15 +138,89 @@ def test_late_batch_does_not_make_its_successor_ambiguous(tmp_path, monkeypatch)
     assert not history.find_ambiguous_rows(times).any()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="newest_first_batches_get_no_labels: late rows between others resemble a clock step",
-)
-def test_late_rows_between_recorded_ones_are_not_ambiguous(tmp_path, monkeypatch):
-    history = RowHistory(tmp_path, 4)
-    for now, start in (1020, 1000), (1030, 1001):
-        monkeypatch.setattr(time, "time", lambda now=now: now)
-        add_rows(history, range(start, 1020, 2))
-    with check_promise():
-        assert not history.find_ambiguous_rows(history.read_times()).any()
+def test_late_rows_between_recorded_ones_get_no_label_and_are_reported(
+    tmp_path, monkeypatch, caplog
+):
+    """A sensor whose clock is set back by 20 s, after a delayed batch, sends the same bytes."""
+    with SiteStore(tmp_path) as store:
+        store.set_encoder(create_encoder(4))
+        store.save()
+        for now, start in (1020, 1000), (1030, 1001):
+            monkeypatch.setattr(time, "time", lambda now=now: now)
+            add_rows(store.row_history, range(start, 1020, 2))
+        assert import_labels(store, create_periods([1000], [3], [1020], 900))[2:4] == (0, 0)
+    assert "the clock has passed their time twice" in caplog.text
+
+
+NOW = 1_800_000_000
+
+
+def expire_rows(directory, monkeypatch, now, times=()):
+    """Record rows and expire others at the device's time `now`. Returns the remaining times."""
+    monkeypatch.setattr(time, "time", lambda: now)
+    with SiteStore(directory) as store:
+        store.set_encoder(create_encoder(4))
+        store.save()
+        add_rows(store.row_history, times)
+        store.expire_rows()
+        store.save()
+        return store.row_history.read_times().tolist()
+
+
+@pytest.mark.parametrize("age_seconds", [0, 400 * 86400, -400 * 86400])
+def test_rows_are_erased_seven_days_after_they_were_recorded(tmp_path, monkeypatch, age_seconds):
+    times = [NOW - age_seconds, NOW - age_seconds + 1, NOW - age_seconds + 60]
+    expire_rows(tmp_path, monkeypatch, NOW, times)
+    later = NOW + RETENTION_SECONDS - 100
+    assert expire_rows(tmp_path, monkeypatch, later, [later]) == sorted([*times, later])
+    assert expire_rows(tmp_path, monkeypatch, later + 3700) == [later]
+    assert expire_rows(tmp_path, monkeypatch, later + RETENTION_SECONDS + 3600) == []
+    assert not any((tmp_path / FILE_NAME).read_bytes()[12:])
+
+
+def test_corrected_device_clock_erases_no_recent_row(tmp_path, monkeypatch):
+    for now, times in (1000, [NOW - 7200]), (NOW, []), (1000, []), (NOW + 86400, []):
+        assert expire_rows(tmp_path, monkeypatch, now, times) == [NOW - 7200]
+
+
+def test_rows_from_before_a_reset_are_deleted_after_seven_days(tmp_path, monkeypatch):
+    now = time.time()
+    expire_rows(tmp_path, monkeypatch, now, [now])
+    with SiteStore(tmp_path) as store:
+        store.reset(keeps_labels=False)
+        store.save()
+    for day_count in 6, 8:
+        expire_rows(tmp_path, monkeypatch, now + day_count * 86400)
+        assert (tmp_path / f"{FILE_NAME}.replaced-1").exists() == (day_count == 6)
+
+
+async def test_running_site_erases_rows_without_new_ones_and_retries_a_failure(
+    create_site, monkeypatch, caplog
+):
+    def fail_erasure(*_):
+        raise OSError("disk failed")
+
+    monkeypatch.setattr(maintenance, "EXPIRY_INTERVAL_SECONDS", 0.05)
+    site = create_site()
+    site.add_unlabelled_rows([range(8)], [time.time() - 7200])
+    await wait_until(lambda: site._store.row_arrival_times)
+    with monkeypatch.context() as patch:
+        patch.setattr(RowHistory, "_erase_slots", fail_erasure)
+        monkeypatch.setattr("protoblend.site.state.row_history.RETENTION_SECONDS", 0)
+        await wait_until(lambda: "cannot erase the expired rows" in caplog.text)
+    await wait_until(lambda: not len(site._store.row_history.read_times()))
+
+
+def test_rows_with_the_other_kind_of_time_match_no_label(tmp_path):
+    with SiteStore(tmp_path) as store:
+        store.set_encoder(create_encoder(4))
+        store.save()
+        for has_naive_times, seconds, expected in (
+            (False, 1, [1]),
+            (False, 2, [1, 2]),
+            (True, 3, [3]),
+        ):
+            store.set_naive_times(has_naive_times)
+            store.save()
+            add_rows(store.row_history, [seconds])
+            assert store.row_history.read_times().tolist() == expected

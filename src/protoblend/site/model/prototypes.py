@@ -1,0 +1,80 @@
+"""The prototypes that a site publishes: each class's mean over its complete blocks, with noise.
+
+While a sample stays in its block, no combination of uploads separates it from the block's others.
+A correction, a reset or a deleted state directory can put it into another block, so each sample
+has secret noise too. The noise follows from the sample, and no repetition averages it out.
+See journal/sample-noise.md.
+"""
+
+import hashlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.site.encoder import Encoder, FeatureEncoder
+from protoblend.site.model.arrays import ClassMeans, Floats, find_finite_rows
+from protoblend.site.model.blocks import BLOCK_SIZE, LATER_BLOCK, find_complete_blocks
+from protoblend.site.model.sample_keys import find_guessable_rows
+from protoblend.site.model.samples import SampleStore
+
+# By exposure: the variance of a sample's noise, relative to that of the rows of its block. With 2,
+# a sample with noise reveals as much as the mean of its block.
+NOISE_VARIANCES = (0.0, 1 / 3, 2.0)
+# Multiplied by this, a uniform int16 has a variance of 1.
+_UNIT_SCALE = 3**0.5 / 2**15
+
+
+def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMeans:
+    """One class at a time, so that a prototype's bytes depend on no other class."""
+    samples = store.samples
+    is_published = find_complete_blocks(samples["block"], samples["digest"])
+    is_published &= ~np.isin(samples["block"], samples["block"][store.is_faulty])
+    labels, counts, means = [], [], []
+    for label in np.unique(samples["label"][is_published]):
+        members = samples[is_published & (samples["label"] == label)]
+        # An affine map commutes with the mean. Noise in its output could be projected away.
+        rows = members["features"].astype(np.float64)
+        if not isinstance(encoder, Encoder):
+            rows = encoder.encode(members["features"])
+            # A sample may be older than the encoder.
+            is_encoded = ~np.isin(members["block"], members["block"][~find_finite_rows(rows)])
+            members, rows = members[is_encoded], rows[is_encoded]
+        if len(members):
+            mean = rows.mean(axis=0) + _sum_noise(members, rows, store.secret) / len(members)
+            labels.append(label)
+            counts.append(len(members))
+            means.append(
+                mean @ encoder.weights + encoder.bias if isinstance(encoder, Encoder) else mean
+            )
+    return ClassMeans(
+        np.array(labels, np.int64),
+        np.array(counts, np.float64),
+        np.reshape(means, (len(labels), encoder.dimension)),
+    )
+
+
+def _sum_noise(samples: NDArray[np.void], rows: Floats, secret: bytes) -> Floats:
+    """Return the noise of whole blocks of `samples`. Equal rows of a block share theirs."""
+    order = np.lexsort((samples["key"], samples["digest"], samples["block"]))
+    blocks, digests = samples["block"][order], samples["digest"][order]
+    starts = np.flatnonzero(np.append(True, (np.diff(blocks) != 0) | (np.diff(digests) != 0)))
+    # A block has exactly `BLOCK_SIZE` distinct rows, and one sample stands for each.
+    indices = order[starts].reshape(-1, BLOCK_SIZE)
+    weights = np.diff(starts, append=len(order)).reshape(-1, BLOCK_SIZE)
+    exposures = np.maximum.reduceat(samples["exposure"][order], starts).reshape(-1, BLOCK_SIZE)
+    # The mean of a block would show a row that is most of it.
+    exposures[2 * weights > weights.sum(axis=1, keepdims=True)] = LATER_BLOCK
+    distinct = samples[indices.ravel()]
+    seeds = zip(distinct, exposures.flat, find_guessable_rows(distinct["features"]), strict=True)
+    random_bytes = b"".join(
+        hashlib.shake_128(
+            b"%d %d " % (exposure, sample["key"] * is_guessable)
+            + sample["features"].tobytes()
+            + secret * bool(is_guessable)
+        ).digest(2 * rows.shape[1])
+        for sample, exposure, is_guessable in seeds
+    )
+    noise = np.frombuffer(random_bytes, "<i2").reshape(*indices.shape, -1)
+    factors = _UNIT_SCALE * weights * np.sqrt(np.take(NOISE_VARIANCES, exposures))
+    block_noise = (factors[..., None] * noise).sum(axis=1) * rows[indices].std(axis=1, ddof=1)
+    return np.asarray(block_noise.sum(axis=0))

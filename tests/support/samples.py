@@ -1,0 +1,51 @@
+"""Changes a model's samples as an import of labels does, and attacks its uploads."""
+
+import numpy as np
+
+from protoblend.site.model.blocks import find_complete_blocks
+from protoblend.site.model.samples import create_samples
+
+
+def set_labels(model, rows, labels, times=None):
+    """Like `add_samples`, but the label -1 withdraws a sample."""
+    samples = create_samples(np.asarray(rows, np.float32), labels, times, is_direct=False)
+    model.sample_store, changed_count = model.sample_store.set_labels(samples)
+    return changed_count
+
+
+def select_published(model):
+    samples = model.sample_store.samples
+    return samples[find_complete_blocks(samples["block"], samples["digest"])]
+
+
+class Observer:
+    """Sees every upload, and also knows which of `rows` each prototype has.
+
+    The rows' features must be independent and standard normal, and the encoder the identity.
+    """
+
+    def __init__(self, rows):
+        self.rows, self.weights, self.sums = np.asarray(rows, np.float32), [], []
+        self._indices = {row.tobytes(): index for index, row in enumerate(self.rows)}
+
+    def observe_upload(self, model):
+        upload, samples = model.build_upload(), select_published(model)
+        for label, count, mean in zip(
+            upload.classes, upload.sample_counts, upload.get_prototypes(), strict=True
+        ):
+            members = samples["features"][samples["label"] == label]
+            assert len(members) == count
+            indices = [self._indices[row.tobytes()] for row in members]
+            self.weights.append(np.bincount(indices, minlength=len(self.rows)))
+            self.sums.append(count * mean.astype(np.float64))
+
+    def compute_min_error(self):
+        """Return the RMS error of the best linear estimate of the best known row.
+
+        Half of the features teach the estimator, and the others test it. A row in one block has the
+        error sqrt(2/3), or 0.82, and one without any upload has 1.
+        """
+        sums, middle = np.array(self.sums), self.rows.shape[1] // 2
+        weights = np.linalg.lstsq(sums[:, :middle].T, self.rows[:, :middle].T, rcond=1e-5)[0]
+        errors = weights.T @ sums[:, middle:] - self.rows[:, middle:]
+        return np.sqrt(np.square(errors).mean(axis=1)).min()
