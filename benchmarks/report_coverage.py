@@ -43,6 +43,7 @@ LABEL_MIXES = {
 _SITE_COUNTS = 24, 40, 60
 _ROW_SECONDS, _PERIOD_LENGTH = 30.0, 10
 _DAY_ROW_COUNT = 720
+_LATE_SAMPLE_COUNT = 100
 _SCHEDULES = {"bus": "bus", "classroom": "classroom", "hotel_room": "hotel"}
 
 
@@ -64,7 +65,7 @@ class PilotResult(NamedTuple):
     estimate: Interval
     measured: Interval
     verdict: str
-    # After another round without a change.
+    # After the door counters' sites have got more labels, which hardly changes a gain.
     trend: str
     # After the switch to `fedproto`.
     switched: Interval
@@ -128,11 +129,20 @@ class PilotSite:
         history, self._counts = (draw_counts(rng, room, pattern, _DAY_ROW_COUNT) for _ in range(2))
         self._rows = room.draw_rows(rng, self._counts, 2)
         self.model = SiteModel(create_encoder(self._rows.shape[1]))
+        self._late_samples = None
         if len(labels):
-            self.model.add_samples(room.draw_rows(rng, labels, 0), labels, times)
+            samples = room.draw_rows(rng, labels, 0), labels, times
+            stop = len(labels) - _LATE_SAMPLE_COUNT * (labelling == "counter")
+            self.model.add_samples(*(column[:stop] for column in samples))
+            self._late_samples = (
+                [column[stop:] for column in samples] if stop < len(labels) else None
+            )
         self.model.add_unlabelled_rows(room.draw_rows(rng, history, 1))
-        self._constant_error = np.abs(self._counts - np.median(self._counts)).mean()
-        self._alone_error = self._measure_error() if labels.any() else self._constant_error
+        self._has_occupied_label = labels.any()
+
+    def add_late_samples(self):
+        if self._late_samples:
+            self.model.add_samples(*self._late_samples)
 
     def build_upload(self):
         """A site with many features needs several uploads to score itself."""
@@ -141,13 +151,17 @@ class PilotSite:
         return upload
 
     def measure_gain(self):
-        has_blend = self.model.build_upload(self.tags).tags[SCORES_TAG] != NO_BLEND
-        return self._alone_error - self._measure_error() if has_blend else 0.0
+        if self.model.build_upload(self.tags).tags[SCORES_TAG] == NO_BLEND:
+            return 0.0
+        alone_error = np.abs(self._counts - np.median(self._counts)).mean()
+        if self._has_occupied_label:
+            alone_error = self._measure_error("shadow")
+        return alone_error - self._measure_error("sharing")
 
-    def _measure_error(self):
-        return np.abs(
-            copy.copy(self.model).estimate_counts(self._rows).counts - self._counts
-        ).mean()
+    def _measure_error(self, mode):
+        model = copy.copy(self.model)
+        model.mode = mode
+        return np.abs(model.estimate_counts(self._rows).counts - self._counts).mean()
 
 
 class Pilot:
@@ -173,6 +187,10 @@ class Pilot:
         )
         self._history.add_round(command.period, command.shortlists)
         return build_report(self._history.list_periods(), command.shortlists, 0).fleet
+
+    def add_late_samples(self):
+        for site in self._sites:
+            site.add_late_samples()
 
     def compare_intervals(self, fleet):
         """Return the intervals of the estimate and of the measured gain."""
@@ -205,6 +223,7 @@ def run_pilot(source, label_mix, seed, site_count, clone_directory=None):
     pilot = create_pilot(source, label_mix, seed, site_count, clone_directory)
     fleet = pilot.run_round("peer")
     estimate, measured = pilot.compare_intervals(fleet)
+    pilot.add_late_samples()
     trend = pilot.run_round("peer").trend
     switched_fleet = pilot.run_round("fedproto")
     switched = pilot.compare_intervals(switched_fleet)[0]

@@ -5,7 +5,9 @@ import signal
 import subprocess
 import sys
 
-from tests.support.cluster import run_cli, run_cli_json
+import pytest
+
+from tests.support.cluster import run_cli, run_cli_json, wait_until
 
 
 def test_every_promise_holds_with_a_node_killed(start_cluster, tmp_path):
@@ -25,6 +27,28 @@ def test_every_promise_holds_with_a_node_killed(start_cluster, tmp_path):
     min(tmp_path.glob("manifest-*")).unlink()
     result = run_cli("check-history", tmp_path, *cluster_option, expected_status=1)
     assert "no node returned the manifest" in result.stdout
+
+
+async def test_a_run_gives_a_report_of_the_gain_by_labels(start_cluster):
+    local = start_cluster(1)
+    cluster_option = ("--cluster", local.directory)
+    assert "unknown" in run_cli("report", *cluster_option, "--by-labels").stdout
+    result = run_cli(
+        "simulate", *cluster_option, "--sites", 40, "--rounds", 2, "--round-interval", 8
+    )
+    assert "too short" not in result.stderr
+
+    groups = await wait_until(lambda: run_cli_json("report", *cluster_option, "--by-labels"))
+    *parts, total = groups
+    assert {"none", "few", "many"} <= {part["labels"] for part in parts}
+    assert sum(part["site_count"] for part in parts) == total["site_count"] == 40
+    weighted_gain = sum(part["gain"] * part["site_count"] for part in parts) / 40
+    assert total["gain"] == pytest.approx(weighted_gain, abs=1e-3)
+    text = run_cli("report", *cluster_option, "--by-labels").stdout
+    assert text.splitlines()[0] == run_cli("report", *cluster_option).stdout.splitlines()[0]
+    assert f"{total['gain']:+.2f} ± {total['gain_margin']:.2f}" in text
+    rows = run_cli("report", *cluster_option, "--by-labels", "--csv").stdout.splitlines()
+    assert (rows[0], len(rows)) == ("labels,site_count,gain,gain_margin,error", len(groups) + 1)
 
 
 def start_demo(tmp_path, **environment):

@@ -19,7 +19,9 @@ def simulate_sites(
     processes: Annotated[
         int | None,
         typer.Option(
-            min=1, help="Site processes. Default: one per 250 sites, up to half the cores."
+            min=1,
+            help="Site processes. Default: one per 50 site models or 250 other sites, "
+            "up to half the cores.",
         ),
     ] = None,
     scenario: Annotated[
@@ -104,7 +106,10 @@ def simulate_sites(
     from protoblend.config.cluster import load_cluster
     from protoblend.simulation.load.options import NodeFault, SimulationOptions, parse_site_range
     from protoblend.simulation.load.simulation import Simulation
-    from protoblend.simulation.round_interval import shorten_default_interval
+    from protoblend.simulation.round_interval import (
+        describe_skipped_blends,
+        shorten_default_interval,
+    )
 
     if site_range is not None and history is None:
         raise typer.BadParameter("it needs --history DIR", param_hint="--site-range")
@@ -129,6 +134,8 @@ def simulate_sites(
     )
     settings = call_cluster(cluster, lambda client: client.get_settings())
     options = shorten_default_interval(options, load_cluster(cluster), settings)
+    if warning := describe_skipped_blends(options, settings):
+        print_notice(warning)
     simulation = Simulation(options, print_notice)
     if site_range is not None and history is not None:
         uvloop.run(simulation.record_history(history))

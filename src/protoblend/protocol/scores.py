@@ -8,12 +8,12 @@ Its value is one of these, where `LEVEL` is the site's label level:
     LEVEL ERROR... GAIN...     an error and a gain for each of `SCORED_LEVELS`, in people
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from protoblend.protocol.limits import CLASS_COUNT
 
-# A label level is the number of distinct counts above 0 among a site's samples.
-SCORED_LEVELS = (0, 1, 3, 8)
+SCORED_LEVELS = (0, 1, 5, CLASS_COUNT - 1)
 NO_BLEND = "no_blend"
 PENDING = "pending"
 
@@ -23,6 +23,12 @@ class LabelScores(NamedTuple):
     # Both are empty, or have a value for each of `SCORED_LEVELS`. The errors are with the blend.
     errors: tuple[float, ...] = ()
     gains: tuple[float, ...] = ()
+
+
+def compute_label_level(labels: Iterable[int]) -> int:
+    """Return how many counts lie from the lowest of `labels` above 0 to the highest."""
+    occupied = [label for label in labels if label > 0]
+    return max(occupied) - min(occupied) + 1 if occupied else 0
 
 
 def format_scores(scores: LabelScores) -> str:

@@ -22,7 +22,20 @@ def set_short_interval(options: SimulationOptions) -> SimulationOptions:
     seconds = _BASE_INTERVAL_SECONDS + options.site_count * _CPU_SECONDS_PER_SITE / core_count
     if options.scenario == "storm":
         seconds = max(seconds, _MIN_STORM_INTERVAL_SECONDS)
-    return replace(options, round_interval_seconds=math.ceil(seconds))
+    seconds = max(math.ceil(seconds), options.compute_blending_interval())
+    return replace(options, round_interval_seconds=seconds)
+
+
+def describe_skipped_blends(options: SimulationOptions, settings: RoundSettings) -> str | None:
+    """Return a warning if the rounds are too short for the site models to apply their blends."""
+    seconds = options.round_interval_seconds or settings.round_interval_seconds
+    if seconds >= (min_seconds := options.compute_blending_interval()):
+        return None
+    return (
+        f"Rounds of {seconds:g} s are too short for the sites to apply their blends before the run "
+        f"ends, so `protoblend report` will show no gain. For that, pass --round-interval "
+        f"{min_seconds} or more --processes."
+    )
 
 
 def shorten_default_interval(

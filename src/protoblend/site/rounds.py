@@ -11,6 +11,7 @@ import msgspec
 
 from protoblend.protocol.blends import Blend, request_compact_blend
 from protoblend.protocol.messages import Receipt
+from protoblend.protocol.score_updates import keep_published_scores
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import MODE_TAG, STATUS_TAG, Upload, create_upload
 from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
@@ -105,6 +106,7 @@ class RoundRunner:
         if self._has_definitions and self._find_unconfirmed_definition():
             # The features have changed since `_confirm_space`, or the cluster was restored.
             return create_upload(upload.space, [], [], [], upload.tags)
+        upload = keep_published_scores(upload, self._state.comparable_upload)
         if is_periodic and not self._state.has_unsent_corrections:
             upload = defer_minor_changes(upload, self._state.comparable_upload)
         if self.is_sensor_silent:

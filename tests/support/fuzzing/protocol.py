@@ -10,6 +10,7 @@ from protoblend.protocol.blends import Blend, FleetDeviations, decode_blend, enc
 from protoblend.protocol.deltas import decode_delta, encode_delta
 from protoblend.protocol.errors import ProblemError, decode_problem
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+from protoblend.protocol.scores import SCORED_LEVELS, parse_scores
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.site.client.requests import AttemptFailedError, build_blend_request
 from protoblend.site.encoder import create_encoder
@@ -157,7 +158,17 @@ def check_space_definition(content):
     return True
 
 
+def check_scores(content):
+    if (scores := parse_scores(content.decode(errors="replace"))) is None:
+        return False
+    assert 0 <= scores.level < limits.CLASS_COUNT
+    assert len(scores.errors) == len(scores.gains) in (0, len(SCORED_LEVELS))
+    assert (np.abs(scores.errors + scores.gains) < limits.CLASS_COUNT).all()
+    return True
+
+
 TARGETS = {
+    "scores": Target([b"3", b"3 pending", b"12 1.5 2 0.4 0.3 2.5 -1 0.1 0.0"], check_scores),
     "space-definition": Target([COLUMNS.value.encode()], check_space_definition, 300),
     "delta": Target([encode_delta(BASE[1:], BASE)], check_delta),
     "problem": Target([b'{"title":"a","status":409,"code":"b","detail":"c"}'], check_problem),

@@ -13,6 +13,10 @@ ScenarioName = Literal["steady", "burst", "storm"]
 # `model`: the real site model on a built-in fleet. Otherwise synthetic prototypes.
 UploadKind = Literal["model", "typical", "full", "mixed", "fleet"]
 
+# A site model that has a new blend is fitted and scored for its next upload. That takes about half
+# of this time, and its requests need the rest of the round.
+_ROUND_SECONDS_PER_MODEL = 0.12
+
 
 @dataclass(frozen=True)
 class NodeFault:
@@ -30,7 +34,7 @@ class SimulationOptions:
 
     cluster_directory: Path
     site_count: int = 200
-    # None: one process for every 250 sites, up to half of the available cores.
+    # None: one process for every 50 site models or 250 other sites, up to half of the cores.
     process_count: int | None = None
     scenario: ScenarioName = "steady"
     # The number of measured rounds.
@@ -131,8 +135,13 @@ class SimulationOptions:
 
     def choose_process_count(self) -> int:
         core_count = get_cpu_count()
-        default = min(math.ceil(len(self.site_indices) / 250), max(core_count // 2, 1))
-        return self.process_count or default
+        count = math.ceil(len(self.site_indices) / (50 if self.uploads == "model" else 250))
+        return self.process_count or min(count, max(core_count // 2, 1))
+
+    def compute_blending_interval(self) -> int:
+        """Return the shortest round, in seconds, in which the sites apply their blends."""
+        site_count = math.ceil(len(self.site_indices) / self.choose_process_count())
+        return math.ceil(site_count * _ROUND_SECONDS_PER_MODEL) if self.uploads == "model" else 0
 
 
 def parse_site_range(text: str) -> range:

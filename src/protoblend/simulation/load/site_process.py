@@ -51,9 +51,6 @@ _FLUSH_ATTEMPT_COUNT = 50
 # For each process. More would only queue behind the nodes' TLS handshakes, and trigger hedges.
 _CONCURRENT_CONNECT_COUNT = 8
 _CONCURRENT_LOOKUP_COUNT = 64
-# A site model that holds a blend is refitted for each upload. If a process has too many sites to
-# do that within a third of a round, they apply only their last blend, when the run ends.
-_FIT_SECONDS = 0.03
 _FULL_COLLECTION_INTERVAL_ROUNDS = 10
 _LOOKUP_CODES = (ErrorCode.RECEIPT_NOT_FOUND, ErrorCode.RECEIPT_EXPIRED)
 
@@ -136,6 +133,7 @@ class _SiteProcess:
     async def _release_rounds(self, plan: RoundPlan) -> None:
         """Open each round's upload window, until all sites have finished or the run is stopped."""
         control = self._control
+        blending_seconds = self._context.options.compute_blending_interval()
         while not control.is_stopping and self._shared.get_slowest_step() < FINISHED_STEP:
             self._lags_seconds.append(await self._wait_for_tick())
             self._progress.step = self._schedule.get_slowest_step()
@@ -164,7 +162,8 @@ class _SiteProcess:
             ):
                 if plan.first_round < open_round <= plan.last_round:
                     is_scheduled = open_round >= plan.first_scheduled_round
-                    if is_scheduled and len(self._sites) * _FIT_SECONDS < duration_seconds / 3:
+                    # After shorter rounds, the sites apply only their last blend, at the end.
+                    if is_scheduled and duration_seconds >= blending_seconds:
                         for site in self._sites:
                             site.workload.apply_blend()
                     await self._prepare_round(is_scheduled)

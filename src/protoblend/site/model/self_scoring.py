@@ -10,27 +10,38 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.protocol.scores import NO_BLEND, PENDING, SCORED_LEVELS, LabelScores, format_scores
+from protoblend.protocol.scores import (
+    NO_BLEND,
+    PENDING,
+    SCORED_LEVELS,
+    LabelScores,
+    compute_label_level,
+    format_scores,
+)
 from protoblend.protocol.uploads import ERROR_TAG, GAIN_TAG, SCORES_TAG
 from protoblend.site.model.arrays import Booleans, Floats, Integers
 from protoblend.site.model.fitting import fit_classifier
 from protoblend.site.model.labelled import SiteData
+from protoblend.site.model.sample_statistics import SampleSet
 from protoblend.site.model.state import ModelState
 from protoblend.site.model.state_fit import FitKey, collect_data
 from protoblend.site.model.unlabelled import MAX_ROW_COUNT, RUN_LENGTH
 
 _MIN_SAMPLE_COUNT = 27
-_MIN_PERIOD_COUNT = 16
+_MIN_PERIOD_COUNT = 12
 # Labels of few counts within a shorter time show only a part of the room's occupancy.
 _MIN_SPAN_SECONDS = 3600
 _MIN_CLASS_COUNT = 6
 # A staged visit labels at least this share of the counts from 0 to its highest.
 _MIN_STAGED_SHARE = 2 / 3
+# A site that has labelled its whole range, but cannot score itself, has about this many samples.
+_SCATTERED_SAMPLE_COUNT = 12
 _MAX_TEST_SAMPLE_COUNT = 512
 # The filter needs consecutive rows.
 _TEST_RUN_LENGTH = 64
-# An upload runs this many trials divided by the dimension, which takes about 0.3 s of CPU time.
-_TRIAL_BUDGET = 1408
+# An upload runs this many trials divided by the squared dimension: all 12 up to 181 features, and 6
+# with 256. That bounds a round's CPU time.
+_TRIAL_BUDGET = 6 * 256**2
 
 
 class _Split(NamedTuple):
@@ -64,12 +75,12 @@ def advance_scoring(state: ModelState, scoring: Scoring | None) -> Scoring:
     key = FitKey.from_state(state)._replace(refresh_index=0)
     if scoring is None or (scoring.data is None and not scoring.key.is_near(key)):
         data = collect_data(state).select_last_runs(0)
-        samples = state.window.samples
-        trials = _plan_trials(data, samples["time"][samples["label"] >= 0])
+        trials = _plan_trials(data, state.window.samples["time"])
         scoring = Scoring(key, data, trials, (), scoring.results if scoring else None)
     if scoring.data is None:
         return scoring
-    data, trial_count = scoring.data, max(_TRIAL_BUDGET // state.encoder.dimension, 1)
+    data = scoring.data
+    trial_count = max(_TRIAL_BUDGET // data.samples.rows.shape[1] ** 2, 1)
     next_trials = scoring.trials[len(scoring.errors) :][:trial_count]
     errors = scoring.errors + tuple(_run_trial(data, trial) for trial in next_trials)
     if len(errors) < len(scoring.trials):
@@ -80,7 +91,7 @@ def advance_scoring(state: ModelState, scoring: Scoring | None) -> Scoring:
 def build_score_tags(state: ModelState, scoring: Scoring, uses_blend: bool) -> dict[str, str]:
     """`uses_blend` says whether the site counts with its blend."""
     labels, results = state.window.samples["label"], scoring.results
-    scores, tags = LabelScores(len(np.unique(labels[labels > 0]))), {}
+    scores, tags = LabelScores(compute_label_level(np.unique(labels).tolist())), {}
     if results is not None and len(results):
         own_count = len(results) - len(SCORED_LEVELS) * (results.shape[1] - 1)
         own_errors = results[:own_count].mean(axis=0)
@@ -98,43 +109,44 @@ def _plan_trials(data: SiteData, times: Floats) -> tuple[_Trial, ...]:
     splits = _split_own_labels(data.labels, periods, times)
     if not splits or data.history is None:
         return tuple(_Trial(split, False) for split in splits)
-    # The first samples seed the choice, so that new samples rarely change it.
-    rng = np.random.default_rng(zlib.crc32(data.samples.get_rows(slice(1)).tobytes()))
-    splits += [_split_few_labels(data.labels, periods, level, rng) for level in SCORED_LEVELS]
+    training, test = splits[-1]
+    splits += [_split_visit(data.samples, periods, level) for level in SCORED_LEVELS[:-1]]
+    splits.append(_Split(_select_runs(training, 1, _SCATTERED_SAMPLE_COUNT), test))
     return tuple(_Trial(split, uses_blend) for split in splits for uses_blend in (False, True))
 
 
 def _split_own_labels(labels: Integers, periods: Integers, times: Floats) -> list[_Split]:
     """Hold out thirds of the periods. Return no split if the labels cannot show an error."""
-    classes = np.unique(labels)
     if len(labels) < _MIN_SAMPLE_COUNT:
         return []
+    classes, third = np.unique(labels), (periods[-1] + 1) // 3
+    parts = [x for x in (periods < third, periods > periods[-1] - third) if 0 < x.mean() <= 0.5]
+    is_recurring = any(np.isin(labels[x], labels[~x]).mean() >= 0.5 for x in parts)
     is_short = np.ptp(times) < _MIN_SPAN_SECONDS and len(classes) < _MIN_CLASS_COUNT
-    if periods[-1] + 1 >= _MIN_PERIOD_COUNT and not is_short:
-        third = (periods[-1] + 1) // 3
-        parts = [x for x in (periods < third, periods > periods[-1] - third) if x.mean() <= 0.5]
-        if np.mean([np.isin(labels[part], labels[~part]).mean() for part in parts]) >= 0.5:
-            return [_Split(_select_distant(part, periods), np.flatnonzero(part)) for part in parts]
-    if len(classes) < max(_MIN_CLASS_COUNT, _MIN_STAGED_SHARE * (classes[-1] + 1)):
-        return []
-    # A visit has staged each count once, so its first and last third would test only extrapolation.
-    masks = (np.isin(labels, classes[start:-1:3]) for start in (1, 2))
-    return [_Split(np.flatnonzero(~mask), np.flatnonzero(mask)) for mask in masks]
+    has_periods = periods[-1] + 1 >= _MIN_PERIOD_COUNT and not is_short
+    is_staged = len(classes) >= max(_MIN_CLASS_COUNT, _MIN_STAGED_SHARE * (classes[-1] + 1))
+    if is_staged and not (has_periods and is_recurring):
+        # The first and the last third of a visit that stages each count would test extrapolation.
+        masks = (np.isin(labels, classes[start:-1:3]) for start in (1, 2))
+        return [_Split(np.flatnonzero(~mask), np.flatnonzero(mask)) for mask in masks]
+    return [_Split(_select_distant(x, periods), np.flatnonzero(x)) for x in parts if has_periods]
 
 
-def _split_few_labels(
-    labels: Integers, periods: Integers, level: int, rng: np.random.Generator
-) -> _Split:
-    """Train on consecutive periods with `level` counts above 0, or else on half of the periods."""
-    is_visited = np.zeros(len(labels), bool)
+def _split_visit(samples: SampleSet, periods: Integers, level: int) -> _Split:
+    """Train on the consecutive periods from a random one whose label level is nearest `level`."""
+    is_visited = np.zeros(len(periods), bool)
     if level:
-        period_labels = labels[np.diff(periods, prepend=-1) > 0]
-        occupied = np.flatnonzero(period_labels)
-        start = occupied[int(rng.random() * len(occupied))]
+        first_samples = samples.select(np.diff(periods, prepend=-1) > 0)
+        period_labels = first_samples.labels
+        # The lowest hash selects the start, so that new samples rarely change it.
+        hashes = [zlib.crc32(row.tobytes(), level) for row in first_samples.get_rows()]
+        # A visit at an extreme count would make the fleet's estimate noisy.
+        low, high = np.quantile(period_labels[period_labels > 0], [0.25, 0.75], method="nearest")
+        start = np.lexsort([hashes, (period_labels < low) | (period_labels > high)])[0]
         visit = np.roll(np.arange(len(period_labels)), -start)[: len(period_labels) // 2]
-        classes, first_indices = np.unique(period_labels[visit], return_index=True)
-        stops = np.append(np.sort(first_indices[classes > 0]) + 1, [len(visit)] * level)
-        is_visited = np.isin(periods, visit[: stops[level - 1]])
+        counts = np.where(period_labels[visit], period_labels[visit], period_labels[start])
+        levels = np.maximum.accumulate(counts) - np.minimum.accumulate(counts) + 1
+        is_visited = np.isin(periods, visit[: np.abs(np.log(levels / level)).argmin() + 1])
     # A site with more samples of several counts scores itself.
     training = _select_runs(np.flatnonzero(is_visited), 1, _MIN_SAMPLE_COUNT - 1)
     return _Split(training, _select_distant(is_visited, periods))

@@ -37,7 +37,7 @@ def redact_fleet(status: FleetStatus) -> FleetStatus:
     for cohort in itertools.compress(heat_map.cohorts, is_kept):
         # The rest of a row would be the weight of the cohorts that are left out.
         shares = list(itertools.compress(cohort.shares, is_kept))
-        shares = [share and round(share / sum(shares), 2) for share in shares]
+        shares = [share and round(share / sum(shares), 6) for share in shares]
         cohorts.append(msgspec.structs.replace(cohort, shares=shares))
     omitted_count = heat_map.omitted_cohort_count + is_kept.count(False)
     heat_map = HeatMap(cohorts, omitted_count, heat_map.site_count)

@@ -6,7 +6,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.protocol.scores import NO_BLEND, SCORED_LEVELS, parse_scores
+from protoblend.protocol.scores import NO_BLEND, SCORED_LEVELS, compute_label_level, parse_scores
 from protoblend.protocol.uploads import MODE_TAG, SCORES_TAG, Upload
 
 _SHAPE = (len(SCORED_LEVELS),)
@@ -50,7 +50,7 @@ def read_scores(upload: Upload, has_gain: bool) -> ScoresRecord:
     else:
         source = GainSource.UNKNOWN if mode is None else GainSource.LABEL_LEVEL
     if scores is None:
-        return source, len(upload.classes) - (0 in upload.classes), _NO_VALUES, _NO_VALUES
+        return source, compute_label_level(upload.classes), _NO_VALUES, _NO_VALUES
     return source, scores.level, scores.errors or _NO_VALUES, scores.gains or _NO_VALUES
 
 

@@ -117,7 +117,7 @@ def _describe_accuracy(
     if unreliable_count:
         sentences.append(
             f"Counts are unreliable at {unreliable_count:,} of the last day's sites: uncalibrated, "
-            f"moved, stuck, silent, or with an error above {MAX_RELIABLE_ERROR:g} people."
+            f"moved, stuck, without rows, or with an error above {MAX_RELIABLE_ERROR:g} people."
         )
     return sentences
 

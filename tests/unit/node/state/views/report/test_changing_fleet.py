@@ -6,8 +6,11 @@ import numpy as np
 import pytest
 
 from protoblend.commit_log.outcomes import MAX_COHORT_COUNT
+from protoblend.commit_log.registry import SiteRecord
+from protoblend.node.state.views.reliability import rank_unreliable_sites
 from protoblend.node.state.views.report.builder import build_report
-from protoblend.node.state.views.report.shortlists import select_shortlists
+from protoblend.node.state.views.report.gauges import build_metrics
+from protoblend.node.state.views.report.shortlists import load_shortlists, select_shortlists
 from protoblend.protocol.sketches import STRATUM, compute_sketch
 from tests.support.site_tables import MemoryCluster, create_site_upload
 
@@ -242,3 +245,74 @@ async def test_noise_in_a_growing_cohort_is_within_the_margin_of_the_trend(site_
         ]
         trends.append((await run_rounds(rounds)).fleet.trend)
     assert trends.count("improving") + trends.count("worsening") <= 1
+
+
+@pytest.mark.parametrize("restart_index", [None, 9, 12])
+async def test_absent_sites_do_not_move_the_chart(restart_index):
+    """At index 12, the absent sites' uploads have expired."""
+    hotels, buses = create_cohort("hotel", 3, -0.15), create_cohort("bus", 92, 0.15, error=1)
+    rounds = [hotels | buses] * 8 + [hotels] * 8 + [hotels | buses]
+    report = await run_rounds(rounds, restart_index=restart_index, upload_retention_rounds=2)
+    for group in (report.fleet, *report.cohorts):
+        assert len({(x.gain, x.error, x.helped_share) for x in group.history}) == 1
+        assert (len(group.history), group.trend) == (17, "steady")
+
+
+async def test_falling_gains_still_show_after_their_sites_have_left():
+    def create_fleet(step):
+        buses = create_cohort("bus", 60, 0.5 - 0.4 * min(step, 1))
+        return (buses if step < 2 else {}) | create_cohort("hotel", 10, 0.1 + step / 10)
+
+    report = await run_rounds([create_fleet(step) for step in (0, 0, 0, 1, 2, 2, 2, 2)])
+    assert (report.fleet.trend, find_cohort(report, "bus").trend) == ("worsening", "worsening")
+    assert "The gain is falling for bus (by 0.30)." in report.summary
+
+
+async def test_a_falling_cohort_is_named_with_its_change_and_not_its_mean():
+    rounds = [create_cohort("bus", 9, gain) | create_cohort("hotel", 3, 0) for gain in (0.9, 0.7)]
+    assert "The gain is falling for bus (by 0.20)." in (await run_rounds(rounds)).summary
+
+
+async def test_shares_are_those_of_the_newest_round():
+    unlabelled = {f"bus-{index}": create_site_upload("bus") for index in range(10)}
+    report = await run_rounds([unlabelled] * 9 + [unlabelled | create_cohort("bus", 8, 0.1)])
+    assert (report.fleet.unlabelled_share, report.fleet.helped_share) == (0.2, 0.8)
+    assert any(line.startswith("20% of the sites share no labels") for line in report.summary)
+
+
+async def test_metrics_count_an_absent_site_as_silent_but_keep_its_gain():
+    cluster, buses = MemoryCluster(), create_cohort("bus", 5, 0.1)
+    cluster.enroll_sites(buses)
+    node = cluster.start_node()
+    for uploads in (buses, create_cohort("bus", 2, 0.1)):
+        await cluster.record_round(node, uploads)
+    samples = {item.name: item.samples for item in build_metrics(cluster.state.outcomes)}
+    counts = {x.labels["outcome"]: x.value for x in samples["protoblend_fleet_sites"] if x.value}
+    assert counts == {"helped": 2, "silent": 3}
+    assert samples["protoblend_fleet_gain"][0].value == pytest.approx(0.12)
+
+
+async def test_revoking_sites_beyond_the_listed_ones_lowers_the_unreliable_count():
+    cluster = MemoryCluster()
+    buses = {f"bus-{n}": create_site_upload("bus", error=3 + n / 10) for n in range(30)}
+    cluster.enroll_sites(buses)
+    await cluster.record_round(node := cluster.start_node(), buses)
+    # The report lists only the 20 sites with the highest errors.
+    cluster.enroll_sites([])
+    cluster.state.sites |= dict.fromkeys(["bus-0", "bus-1", "bus-29"], SiteRecord(1, revoked=True))
+    cluster.state.change_revisions.record_shared_change()
+    for tables in (node.tables, cluster.start_node().tables):
+        lists = await load_shortlists(cluster.state, tables)
+        dashboard_rows = rank_unreliable_sites(await tables.load_table(1))
+        assert lists.unreliable_site_count == len(dashboard_rows) == 27
+        assert len(lists.unreliable_sites) == 20
+
+
+@pytest.mark.parametrize(
+    ("status", "reason"),
+    [("no_data", "Its sensor sends no rows"), ("drifting", "Its status is 'drifting'")],
+)
+async def test_every_status_but_ok_is_unreliable_with_its_reason(status, reason):
+    uploads = {name: create_site_upload("bus", status=name) for name in ("ok", status)}
+    report = await run_rounds([uploads])
+    assert [(site.site_id, site.reason) for site in report.unreliable_sites] == [(status, reason)]
