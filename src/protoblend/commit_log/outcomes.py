@@ -74,13 +74,14 @@ class Tally(NamedTuple):
     absent_hurt_count: int = 0
     # What the margin of `gain_sum` allows for a bias of the sites' measurements.
     bias_margin_sum: float = 0.0
-    # The estimate that includes sites with few labels: see `EstimateSums`. Then its total change.
+    # The estimate that includes sites with few labels: see `EstimateSums` and `ChangeSums`.
     estimated_count: int = 0
     estimated_gain_sum: float = 0.0
     estimated_squared_margin_sum: float = 0.0
     estimated_bias_margin_sum: float = 0.0
     estimated_change_sum: float = 0.0
-    squared_change_margin_sum: float = 0.0
+    shift_sum: float = 0.0
+    squared_shift_sum: float = 0.0
 
     @property
     def has_estimate(self) -> bool:

@@ -21,11 +21,11 @@ from protoblend.commit_log.outcomes import (
     store_tallies,
 )
 from protoblend.node.state.views.report.gains import (
-    compute_change_margin,
     compute_estimate_margins,
     compute_gain_change,
     compute_margin,
     compute_sample_size,
+    sum_agreed_changes,
 )
 from protoblend.node.state.views.report.summary import MIN_GAIN, build_summary
 from protoblend.protocol.reports import (
@@ -86,9 +86,10 @@ def build_report(history: list[Period], shortlists: Shortlists, start_time: floa
             trend = _judge_trend(change, *(_compute_outcome(half, key) for half in halves))
         else:
             verdict = _judge_gain(outcome.estimated_gain, outcome.estimated_gain_margin)
-            trend = _judge_change(
-                estimated_change, compute_change_margin(tally, latest), _MAX_STEADY_CHANGE
-            )
+            agreed_change = sum_agreed_changes(total.series[key]) / estimated_count
+            is_agreed = math.copysign(1, estimated_change) * agreed_change > _MAX_STEADY_CHANGE
+            margin = 0 if is_agreed else compute_estimate_margins(latest)[0]
+            trend = _judge_change(estimated_change, margin, _MAX_STEADY_CHANGE)
         room_type, hardware = key if isinstance(key, tuple) else ("", "")
         return GroupOutcome(
             **msgspec.structs.asdict(outcome),

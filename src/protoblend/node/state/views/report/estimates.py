@@ -27,7 +27,9 @@ _MIN_VARIANCE_SCORER_COUNT = 4
 # stand for. More scorers do not reduce that bias, so a margin allows for it: by these shares of a
 # site's error and of its gain.
 _OWN_BIAS_SHARES = 0.1, 0.3
-_LEVEL_BIAS_SHARES = 0.1, 0.2
+_LEVEL_BIAS_SHARES = 0.15, 0.25
+# In people. With this limit, a few scorers with huge changes do not hide the others' agreement.
+_MAX_SHIFT = 0.5
 # `[label level, scored level]` weights, linear in the logarithm of 1 + level.
 _LEVEL_WEIGHTS = np.column_stack(
     [
@@ -60,6 +62,14 @@ class EstimateSums(NamedTuple):
     bias_margins: Floats
 
 
+class ChangeSums(NamedTuple):
+    """By group. A scorer's shift is the limited change of its gain without labels."""
+
+    changes: Floats
+    shifts: Floats
+    squared_shifts: Floats
+
+
 class GainEstimator:
     """Estimates the gains of `table`'s known sites. With too few scorers, all of them are NaN."""
 
@@ -79,12 +89,10 @@ class GainEstimator:
             is_selected & (self._sources == source)
             for source in (GainSource.OWN_GAIN, GainSource.LABEL_LEVEL)
         )
-        level_gains = self._table.scores["gains"]
         return EstimateSums(
             groups.sum_values(is_selected),
             groups.sum_values(is_selected, self._gains),
-            self._compute_own_margins(is_own, self._gains)
-            + self._compute_level_margins(is_by_level, level_gains, self._is_scorer),
+            self._compute_own_margins(is_own) + self._compute_level_margins(is_by_level),
             groups.sum_values(is_own, _compute_bias(self._errors, self._gains, _OWN_BIAS_SHARES))
             + groups.sum_values(
                 is_by_level, _compute_bias(self._errors, self._gains, _LEVEL_BIAS_SHARES)
@@ -97,21 +105,22 @@ class GainEstimator:
         is_selected = self._is_known & _has_scores(self._table.scores) & ~np.isnan(gains)
         return self._groups.sum_values(is_selected, _compute_bias(errors, gains, _OWN_BIAS_SHARES))
 
-    def sum_changes(self, scores: NDArray[np.void], own_gains: Floats) -> tuple[Floats, Floats]:
-        """By group, the total change since `scores` and `own_gains`, and its squared margin.
+    def sum_changes(self, scores: NDArray[np.void], own_gains: Floats) -> ChangeSums:
+        """Compare each site with its earlier `scores` and `own_gains`.
 
         Both sides have the same scorers and label levels, so new sites and labels change nothing.
         """
         is_scorer = self._is_scorer & _has_scores(scores)
         later = self._predict_gains(self._table.scores, self._table.summaries["gain"], is_scorer)
         changes = later - self._predict_gains(scores, own_gains, is_scorer)
-        is_comparable = (scores["source"] == self._sources) | (self._sources == GainSource.NO_BLEND)
-        is_comparable &= ~np.isnan(changes)
-        is_by_level = is_comparable & (self._sources == GainSource.LABEL_LEVEL)
-        level_changes = self._table.scores["gains"] - scores["gains"]
-        squared_margins = self._compute_level_margins(is_by_level, level_changes, is_scorer)
-        squared_margins += self._compute_own_margins(is_comparable & ~is_by_level, changes)
-        return self._groups.sum_values(is_comparable, changes), squared_margins
+        is_comparable = (scores["source"] == self._sources) & ~np.isnan(changes)
+        shifts = self._table.scores["gains"][:, 0].astype(np.float64) - scores["gains"][:, 0]
+        shifts = shifts.clip(-_MAX_SHIFT, _MAX_SHIFT)
+        return ChangeSums(
+            self._groups.sum_values(is_comparable, changes),
+            self._groups.sum_values(is_scorer, shifts),
+            self._groups.sum_values(is_scorer, shifts**2),
+        )
 
     def list_label_groups(self) -> list[LabelGroup]:
         is_by_level = self._sources == GainSource.LABEL_LEVEL
@@ -155,23 +164,23 @@ class GainEstimator:
         is_alike[~(is_alike & has_scorers).any(axis=1)] = True
         return np.where(has_scorers[:, None], np.eye(len(room_types), dtype=bool), is_alike)
 
-    def _compute_own_margins(self, is_selected: Mask, values: Floats) -> Floats:
-        """Return by group the squared margin of the total. The spread includes the noise."""
+    def _compute_own_margins(self, is_selected: Mask) -> Floats:
+        """Return by group the squared margin of the total gain. The spread includes the noise."""
         degrees = int(is_selected.sum()) - 1
-        spread = values[is_selected].std(ddof=1) * compute_t_quantile(degrees) if degrees > 0 else 0
+        spread = (
+            self._gains[is_selected].std(ddof=1) * compute_t_quantile(degrees) if degrees > 0 else 0
+        )
         return np.asarray(spread**2 * self._groups.sum_values(is_selected))
 
-    def _compute_level_margins(
-        self, is_selected: Mask, values: NDArray[np.float16], is_scorer: Mask
-    ) -> Floats:
-        """Return by group the squared margin of the total of the interpolated `values`."""
-        groups, scores = self._groups, self._table.scores
+    def _compute_level_margins(self, is_selected: Mask) -> Floats:
+        """Return by group the squared margin of the total of the interpolated gains."""
+        groups, scores, is_scorer = self._groups, self._table.scores, self._is_scorer
         shape = len(groups.room_types), CLASS_COUNT
         keys = np.ravel_multi_index(
             (groups.indices[is_selected], scores["level"][is_selected]), shape
         )
         weights = np.bincount(keys, minlength=np.prod(shape)).reshape(shape) @ _LEVEL_WEIGHTS
-        gains = values[is_scorer].astype(np.float64)
+        gains = scores["gains"][is_scorer].astype(np.float64)
         room_types = groups.room_types[groups.indices[is_scorer]]
         scorer_counts = groups.sum_values(is_scorer)
         donor_counts = self._select_donor_groups(is_scorer) @ scorer_counts
@@ -183,7 +192,7 @@ class GainEstimator:
             # The sites differ from their cohort's mean independently, and from another's together.
             site_share = 1 / weights[group].sum() if scorer_counts[group] else 1
             variance = totals.var(ddof=1) * (1 / donor_counts[group] + site_share)
-            margins[group] = variance * compute_t_quantile(len(totals) - 1) ** 2
+            margins[group] = variance * compute_t_quantile(len(gains) - 1) ** 2
         return margins
 
 

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 
 from protoblend.commit_log.outcomes import Tally, concatenate_tallies
 
-_NORMAL_QUANTILE = 1.96
+_NORMAL_QUANTILE, _ONE_SIDED_NORMAL_QUANTILE = 1.96, 1.64
 # Student's t at 97.5% for 1 to 4 degrees of freedom. Above, 1.96 + 3 / degrees is within 2%.
 _T_QUANTILES = (12.71, 4.30, 3.18, 2.78)
 # Unpaired halves are compared only if their measured sites per round differ by at most this share.
@@ -56,14 +56,14 @@ def compute_estimate_margins(tally: Tally) -> tuple[float, float]:
     return sampling_margin / count, tally.estimated_bias_margin_sum / count
 
 
-def compute_change_margin(total: Tally, latest: Tally) -> float:
-    """Return the margin of the estimate's change over `total`, which ends with `latest`.
-
-    The changes of many rounds mostly cancel, so the margin of the estimate itself bounds theirs.
-    """
-    site_count = latest.estimated_count / latest.round_count
-    margin = math.sqrt(total.squared_change_margin_sum) / site_count
-    return min(margin, compute_estimate_margins(latest)[0])
+def sum_agreed_changes(tallies: Iterable[Tally]) -> float:
+    """Sum the estimate's changes over the periods in which the scorers agree on their direction."""
+    return math.fsum(
+        tally.estimated_change_sum
+        for tally in tallies
+        if tally.shift_sum * math.copysign(1, tally.estimated_change_sum)
+        > _ONE_SIDED_NORMAL_QUANTILE * math.sqrt(tally.squared_shift_sum)
+    )
 
 
 def compute_t_quantile(degrees: float) -> float:

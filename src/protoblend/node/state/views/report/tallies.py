@@ -100,7 +100,7 @@ def _tally_sites(table: SiteTable, previous: SiteTable, level: int) -> dict[Coho
     if level >= FEATURE_LEVEL_0_4_0:
         estimator, is_absent = GainEstimator(table, groups), is_known & ~is_present
         estimates = estimator.sum_estimates()
-        changes, squared_change_margins = estimator.sum_changes(previous_scores, previous_gains)
+        change_sums = estimator.sum_changes(previous_scores, previous_gains)
         columns |= {
             "absent_count": sum_values(is_absent),
             "absent_measured_count": sum_values(is_absent & is_measured),
@@ -111,8 +111,9 @@ def _tally_sites(table: SiteTable, previous: SiteTable, level: int) -> dict[Coho
             "estimated_gain_sum": estimates.gains,
             "estimated_squared_margin_sum": estimates.squared_margins,
             "estimated_bias_margin_sum": estimates.bias_margins,
-            "estimated_change_sum": changes,
-            "squared_change_margin_sum": squared_change_margins,
+            "estimated_change_sum": change_sums.changes,
+            "shift_sum": change_sums.shifts,
+            "squared_shift_sum": change_sums.squared_shifts,
         }
     return {
         key: _add_fields(Tally(1), {name: column[index] for name, column in columns.items()})

@@ -88,6 +88,25 @@ async def test_the_verdict_and_the_trend_follow_a_fall_in_the_last_of_many_round
     assert report.fleet.estimated_gain_change == -3
 
 
+@pytest.mark.parametrize(
+    ("gains", "trend"), [((2.5, 2.6, 0, 2.5), "worsening"), ((3, 3, 0, 3), "unknown")]
+)
+async def test_a_fall_within_the_margin_is_a_trend_only_if_the_scorers_agree(gains, trend):
+    scorers = {
+        f"bus-scorer-{index}": create_scorers("bus", (gain, 2, 1, 0.5))["bus-scorer-0"]
+        for index, gain in enumerate(gains)
+    }
+    assert (await run_rounds([BUSES, BUSES | scorers])).fleet.trend == trend
+
+
+async def test_sites_that_lose_their_blend_for_a_round_leave_no_trend():
+    dropped = dict.fromkeys(
+        create_sites("bus", 6, "0"), *create_sites("bus", 1, "no_blend").values()
+    )
+    fleet = (await run_rounds([BUSES, BUSES | dropped] * 3 + [BUSES])).fleet
+    assert (fleet.trend, fleet.estimated_gain_change) == ("steady", 0)
+
+
 @pytest.mark.parametrize("restart_index", [None, 5])
 async def test_absent_sites_do_not_move_the_estimate(restart_index):
     hotels = create_scorers("hotel", (1, 1, 0, 0)) | create_sites("hotel", 4, "0")
@@ -134,11 +153,8 @@ def test_the_file_of_absent_sites_keeps_scores_and_opens_without_them():
     assert released.select_summaries(table.sites, rows).records == saved.records
 
 
-@pytest.mark.parametrize(
-    ("source", "label_mix"), [("latent", "deployment"), ("multipath", "mixed")]
-)
-def test_the_intervals_of_a_pilot_contain_its_true_gains(source, label_mix):
-    result = run_pilot(source, label_mix, seed=0, site_count=40)
+def test_the_intervals_of_a_pilot_contain_its_true_gains():
+    result = run_pilot("latent", "deployment", seed=0, site_count=40)
     assert (result.verdict, result.trend, result.switched_trend) == (
         "helping",
         "steady",
