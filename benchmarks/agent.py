@@ -127,6 +127,32 @@ async def measure_speed(local, admin, arguments):
         print_times()
 
 
+async def measure_million(local, admin, arguments):
+    """CPU time and peak memory for a million rows of 16 features, without and with labels."""
+    row_count, start_time = 1_000_000, int(time.time()) - 500_000
+    labels = np.arange(row_count) // 50 % 21
+    for name, labelled_count in ("rows", WINDOW_ROW_COUNT), ("labels", row_count - 100):
+        with (path := local.directory / "rows.csv").open("w") as file:
+            file.write("time," + format_header(16))
+            for indices in np.arange(row_count).reshape(100, -1):
+                lines = format_lines(labels[indices], indices < labelled_count, 16).splitlines(True)
+                file.writelines(map("{},{}".format, start_time + indices / 2, lines))
+        for python in arguments.pythons * arguments.repeats:
+            command = await build_command(local, admin, python)
+            usage_path = local.directory / "usage"
+            # A child's peak includes this process's memory, unless a small program starts it.
+            command = ["/usr/bin/time", "-o", usage_path, "-f", "%U %S %M", *command, path]
+            output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+            counts = [int(line.rpartition(",")[2]) for line in output.split()[1:]]
+            wrong_count = np.count_nonzero(counts != labels[labelled_count:])
+            user_seconds, system_seconds, kilobytes = map(float, usage_path.read_text().split())
+            print(
+                f"a million {name}, {python}: {user_seconds + system_seconds:.1f} s of CPU, "
+                f"{kilobytes / 1024:.0f} MiB, {wrong_count} wrong counts",
+                flush=True,
+            )
+
+
 async def measure_sdk(local, admin, arguments):
     for feature_count in 64, 512:
         [(site_id, token)] = (await admin.change_sites([f"sdk-{feature_count}"])).items()
@@ -328,6 +354,7 @@ async def measure_traffic(local, admin, arguments):
 
 SECTIONS = {
     "speed": measure_speed,
+    "million": measure_million,
     "sdk": measure_sdk,
     "flash": measure_flash,
     "day": measure_day,

@@ -74,7 +74,7 @@ class GeneratedStream:
             self.draw_style()
         for change in generator.sample(range(12), 2):
             index, name_format = generator.randrange(len(names)), generator.choice(NAME_FORMATS)
-            if change == 0 and names[index] not in ("label", "time"):
+            if change == 0 and names[index] not in ("label", "people", "time"):
                 names[index] = name_format.format(generator.randrange(10, 99))
             elif change == 1:
                 mapping = {name: name_format.format(n + 10) for n, name in enumerate(self.features)}
@@ -83,7 +83,8 @@ class GeneratedStream:
                 names[:] = ["people" if name == "label" else name for name in names]
             elif change == 3 and (name := generator.choice(["seq", "rssi", "note"])) not in names:
                 names.insert(index, name)
-            elif change == 4 and len(names) > 2:
+            # Without the label, a header of numbers would be a valid row.
+            elif change == 4 and len(names) > 2 and names[index] not in ("label", "people"):
                 del names[index]
 
     def format_header(self):

@@ -72,6 +72,10 @@ class ColumnPool:
         return indices[0] if indices else None
 
 
+class SourceError(AmbiguousInputError):
+    """A column may tell several rooms or devices apart."""
+
+
 class SourceChecker:
     """Finds a column that tells several rooms or devices apart. Empty cells tell nothing."""
 
@@ -80,7 +84,7 @@ class SourceChecker:
         self._values: dict[tuple[str | None, str], tuple[str, str, bool]] = {}
 
     def check_cell(self, name: str, text: str, may_be_key: bool, group: str | None = None) -> None:
-        """Raises `AmbiguousInputError` if the column has had another value within `group`.
+        """Raises `SourceError` if the column has had another value within `group`.
 
         With `may_be_key`, values that never repeat identify the rows, and are accepted.
         """
@@ -92,7 +96,7 @@ class SourceChecker:
         self._values[group, name] = first, value, has_repeated
         other_value = first if value != first else previous or first
         if value != other_value and (has_repeated or not may_be_key):
-            raise AmbiguousInputError(
+            raise SourceError(
                 f"{format_cell(name, value)}, but {other_value[:40]!r} in an earlier row. If this "
                 "column tells sites apart, select the rows of this one, as with "
                 f"{format_option('--where', f'{name}={first}')}; otherwise pass "

@@ -18,7 +18,6 @@ from protoblend.runtime.text import normalize_name
 _TORN_PREFIX = re.compile(r"[-+]?(\d[-+\d.,:/ etz]*)?|.*[:#] ")
 _MAX_TORN_PREFIX_LENGTH = 40
 _ANY_DELIMITER = re.compile(f"[{DELIMITERS}]")
-_TORN_NAME = re.compile(r"^.*[\d:][ .,]*(?=[^\W\d]{2})")
 _NUMBER = re.compile(r"[-+]?\d+([.,]\d+)?")
 _WORD = re.compile(r"(?!inf$)[^\W\d][\w .()\[\]/%+-]*")
 
@@ -92,16 +91,22 @@ def may_be_header(text: str, current: Header, value_indices: Sequence[int]) -> b
         return False
     while len(cells) > width and not cells[-1]:
         cells.pop()
-    cells[-width] = _TORN_NAME.sub("", cells[-width])
+    first_cell = cells[-width].rpartition(": ")[2]
+    first_name = first_cell.lstrip("-+.,:0123456789 ")
+    # Of a torn cell, only a word at its end is evidence.
+    cells[-width] = (
+        first_name if _is_word(first_name) else first_cell * bool(_NUMBER.fullmatch(first_cell))
+    )
     cells = [cell for index in value_indices if (cell := cells[index - width])]
     numbers = sorted(parse_number(cell, True) for cell in cells if _NUMBER.fullmatch(cell))
     word_count = sum(map(_is_word, cells))
     if not word_count or not word_count + len(numbers) == len(set(cells)) == len(cells):
         return False
-    # One word among numbers is a garbled row, unless the numbers may be names too.
+    # One word among numbers is a garbled row, unless it is a comment or the numbers may be names.
     has_numeric_names = any(map(_NUMBER.fullmatch, current.names))
     steps = {round(later - earlier, 6) for earlier, later in itertools.pairwise(numbers)}
-    return word_count > 1 or has_numeric_names or (len(numbers) > 2 and len(steps) == 1)
+    has_even_steps = len(numbers) > 2 and len(steps) == 1
+    return word_count > 1 or "#" in text or has_numeric_names or has_even_steps
 
 
 def _is_word(name: str) -> bool:
@@ -116,7 +121,8 @@ def _is_new_identifier(name: str) -> bool:
 def _remove_torn_row(cells: list[str], known_names: Collection[str]) -> list[str]:
     """Return `cells` from the one that is a value followed by a name that is otherwise absent."""
     names = [normalize_name(cell.replace('"', "")) for cell in cells]
-    absent_names = {name for name in set(known_names).difference(names) if not name[:1].isdecimal()}
+    known_names = set(known_names)
+    absent_names = {name for name in known_names.difference(names) if not name[:1].isdecimal()}
     for index, name in enumerate(names):
         if name in known_names or _NUMBER.fullmatch(name):
             continue

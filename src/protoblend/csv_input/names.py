@@ -25,7 +25,7 @@ _ROW_WORDS = _COUNTER_SUFFIXES | create_word_set(
 )
 _SOURCE_WORDS = create_word_set(
     "device dev deviceid site siteid sensor sensorid node room vehicle bus zone location name "
-    "address addr mac bssid ssid serial"
+    "area space entity address addr mac bssid ssid serial"
 )
 _KEY_WORDS = create_word_set("id uid uuid")
 _IDENTIFIER_WORDS = _REMARK_WORDS | _ROW_WORDS | _SOURCE_WORDS | _KEY_WORDS

@@ -20,11 +20,12 @@ from protoblend.csv_input.cells import (
     parse_label,
     parse_number,
 )
-from protoblend.csv_input.columns import ColumnOptions, ColumnPool, SourceChecker
+from protoblend.csv_input.columns import ColumnOptions, ColumnPool, SourceChecker, SourceError
 from protoblend.csv_input.headers import Header
 from protoblend.csv_input.records import MAX_RECORD_LENGTH, Record
 from protoblend.csv_input.table import InvalidLine, Table, WidthError
-from protoblend.csv_input.times import Time, TimeParser
+from protoblend.csv_input.time_columns import TimeColumns
+from protoblend.csv_input.times import Time
 from protoblend.csv_input.truncation import TruncationDetector
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 from protoblend.runtime.text import normalize_name
@@ -52,6 +53,7 @@ class Row(NamedTuple):
     # (name, value) of each tag column that is not empty.
     tags: tuple[tuple[str, str], ...] = ()
     # For the caller to set: the Unix time at which a row without a time was measured, if known.
+    # NaN if the row was waiting before the first read.
     arrival_time: float | None = None
 
 
@@ -94,7 +96,7 @@ class RowReader(Table[Row]):
         reserved_names = options.collect_reserved_names()
         self._saved_names = [name for name in saved_names if name not in reserved_names]
         self._sources, self._warnings = SourceChecker(), set[str]()
-        self._time_names: list[str] = []
+        self._time_columns: TimeColumns | None = None
         self._error_count = 0
         # By site. A site leaves the second with its first complete row.
         self._warm_sites: set[str | None] = set()
@@ -110,7 +112,11 @@ class RowReader(Table[Row]):
 
     @property
     def time_name(self) -> str | None:
-        return self._time_names[0] if self._time_names else None
+        return self._time_columns.names[0] if self._time_columns else None
+
+    @property
+    def has_time_column(self) -> bool:
+        return self._time_columns is not None
 
     def select_features(self, feature_names: Sequence[str]) -> None:
         """Read these columns as the features. Call this before the first row."""
@@ -142,10 +148,12 @@ class RowReader(Table[Row]):
                 yield InvalidRow(row.message)
 
     def _is_first_header(self, header: Header) -> bool:
-        """A comment that lacks the known features is a title."""
+        """A comment without the known features is a title, unless it may rename them."""
         known_names = self.feature_names or self._saved_names
-        is_title = header.is_comment and known_names and {*known_names}.isdisjoint(header.names)
-        return len(header.names) > 1 and not is_title
+        if header.is_comment and known_names and {*known_names}.isdisjoint(header.names):
+            has_prose = any(re.search("[a-z] [a-z]", name) for name in header.names)
+            return len(header.names) > len(known_names) and not has_prose
+        return len(header.names) > 1
 
     def _report_missing_header(self) -> None:
         if not self.is_file:
@@ -161,19 +169,26 @@ class RowReader(Table[Row]):
         if not self.feature_names and set(self._saved_names) <= set(header.names):
             self.feature_names = self._saved_names
         indices = [pool.take_column(name, "--feature-columns") for name in self.feature_names]
-        self._take_time_columns(pool)
+        previous, time_columns = (
+            self._time_columns,
+            TimeColumns(header, pool, options, is_strict=self._is_strict),
+        )
+        if previous and previous.names == time_columns.names:
+            time_columns.parser = previous.parser
+        self._time_columns = time_columns if time_columns.indices else None
         source_indices = pool.take_columns(names.is_source_name)
         key_indices = pool.take_columns(names.is_key_name)
         pool.take_columns(names.is_identifier_name)
         if not (indices := indices or pool.list_free()):
             raise ValueError("the header names no feature column")
         self._feature_indices, self.feature_names = indices, [header.names[i] for i in indices]
-        self._source_columns = [(index, False) for index in source_indices]
-        self._source_columns += [(index, True) for index in key_indices]
+        # Each has its index, and whether it may identify rows instead.
+        self.source_columns = [(index, False) for index in source_indices]
+        self.source_columns += [(index, True) for index in key_indices]
         for index in key_indices:
             # A sensor that restarts numbers its rows anew.
             self._sources.forget_column(header.names[index])
-        self._value_indices = [self._label_index, *self._time_indices, *indices]
+        self._value_indices = [self._label_index, *time_columns.indices, *indices]
         self._text_indices = [*self._tag_indices.values()]
         self._text_indices += [] if self._site_index is None else [self._site_index]
         self._feature_offsets = np.array(indices) - min(indices)
@@ -201,34 +216,6 @@ class RowReader(Table[Row]):
             if tag in (ROOM_TYPE_TAG, HARDWARE_TAG) or tag.startswith("tag_"):
                 self._tag_indices[tag.removeprefix("tag_")] = pool.take_column(name, "the tags")
 
-    def _take_time_columns(self, pool: ColumnPool) -> None:
-        """Set `_time_indices` to the time's column and then the date's, as far as they exist."""
-        options, cells = self.options, self.header.cells
-        times = [pool.take_column(options.time, "--time-column")] if options.time else []
-        dates = [pool.take_column(options.date, "--date-column")] if options.date else []
-        other_dates = pool.take_columns(names.is_date_name)
-        other_times = pool.take_columns(names.is_time_name)
-        try:
-            time_index = pool.select_candidate(times or other_times, "time", "--time-column")
-            if not (times and names.is_date_name(cells[times[0]])):
-                dates = dates or other_dates
-            date_index = pool.select_candidate(dates, "date", "--date-column")
-        except AmbiguousInputError as error:
-            self._report_ambiguity(error, "time", self._is_strict)
-            time_index = date_index = None
-        self._time_indices = [index for index in (time_index, date_index) if index is not None]
-        self.has_time_column = bool(times or dates or other_times or other_dates)
-        time_names = [self.header.names[index] for index in self._time_indices]
-        if time_names != self._time_names:
-            self._time_names, (name, date_name, *_) = time_names, [*time_names, "", ""]
-            self._time_parser = TimeParser(
-                name,
-                options.time_format,
-                options.time_zone,
-                date_name=date_name,
-                is_explicit=bool(options.time),
-            )
-
     def _report_ambiguity(self, error: AmbiguousInputError, topic: str, is_fatal: bool) -> None:
         if is_fatal:
             raise error
@@ -246,21 +233,29 @@ class RowReader(Table[Row]):
         label = parse_label(label_name, label_text, self.has_decimal_comma) if label_text else None
         time = None
         try:
-            if self._time_indices:
-                time = self._time_parser.parse_time(*[cells[i] for i in self._time_indices])
+            if self._time_columns:
+                time = self._time_columns.parse_time(cells)
         except AmbiguousInputError as error:
             self._report_ambiguity(error, "time", self.refuses_ambiguous_times)
         if self._truncation_detector:
             self._truncation_detector.check_record(record, header.delimiter)
-        for index, may_be_key in self._source_columns:
-            try:
-                self._sources.check_cell(header.names[index], cells[index], may_be_key, site)
-            except AmbiguousInputError as error:
-                self._report_ambiguity(error, f"column {index}", self._is_strict)
+        if self.source_columns:
+            self._check_source_cells(cells)
         if not self._tag_indices:
             return Row(self.row_count + 1, features, label, time, site)
         tags = ((name, cells[index].strip()) for name, index in self._tag_indices.items())
         return Row(self.row_count + 1, features, label, time, site, tuple(t for t in tags if t[1]))
+
+    def _check_source_cells(self, cells: list[str]) -> None:
+        for index, may_be_key in self.source_columns:
+            name = self.header.names[index]
+            try:
+                self._sources.check_cell(name, cells[index], may_be_key, self._get_site(cells))
+            except SourceError as error:
+                if self._is_strict and not self.is_file:
+                    advice = "If the earlier rows are another site's, run `protoblend site reset`"
+                    raise SourceError(f"{error}. {advice}") from None
+                self._report_ambiguity(error, f"column {name}", self._is_strict)
 
     def _parse_plain_row(self, text: str) -> tuple[list[str], NDArray[np.float64]] | None:
         """Parse adjacent features as one JSON array, which is several times faster than `float`.
@@ -311,7 +306,10 @@ class RowReader(Table[Row]):
             option = names.format_option("--ignore-column", name)
             if re.match(r"\d+[-./]\d+[-./]\d|\d+:\d", text):
                 message += f". If it is the time, pass {names.format_option('--time-column', name)}"
-            message += f". If the column is no feature, pass {option}"
+            elif not is_missing(text):
+                option_text = names.format_option("--where", f"{name}={text}")
+                message += f". If it tells sites apart, select this one, as with {option_text}"
+            message += f". If the column is of no use, pass {option}"
         if is_missing(text) and self._get_site(cells) != "":
             raise _MissingValueError(message, self._get_site(cells))
         raise ValueError(message)

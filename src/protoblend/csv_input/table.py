@@ -26,7 +26,8 @@ from protoblend.runtime.text import normalize_name
 # A sensor's boot log may precede its header, but few of its rows.
 _MAX_LINES_BEFORE_HEADER, _MAX_ROWS_BEFORE_HEADER = 1000, 20
 _BLANK_CHARACTERS = DELIMITERS + ' "\r\n\0\x1a\N{NO-BREAK SPACE}'
-_NUMERIC_LINE = re.compile(r'(?=.*\d.*[,;\t|]|.*[,;\t|].*\d)[-+\d.:/eETZ",;\t| ]{3,4096}$')
+_NUMERIC_LINE = re.compile(r'[-+\d.:/eETZ",;\t| ]+')
+_TIME_CELL = re.compile(r"\d:\d\d|\d{9}")
 # A spreadsheet's error value, or its `###` for a narrow column, as the first cell of a row.
 _ERROR_CELL = re.compile(r"#(n/a|n/?[vd]|div/0!|[a-z]+[!?]|##+) *[,;\t|]", re.IGNORECASE)
 
@@ -124,7 +125,7 @@ class Table(abc.ABC, Generic[_Row]):
                     continue
                 message = f"line {record.line_number}: {error}"
                 if isinstance(error, AmbiguousInputError):
-                    raise AmbiguousInputError(message) from None
+                    raise type(error)(message) from None
                 self.row_count += 1
                 if isinstance(error, _FilteredLineError):
                     filtered_count += 1
@@ -196,11 +197,12 @@ class Table(abc.ABC, Generic[_Row]):
                     if text.strip("\0").count("\0") > len(text) / 3:
                         raise ValueError(f"the text is UTF-16; {ENCODING_ADVICE}")
                     return header, line_number
-            if _NUMERIC_LINE.match(text):
+            has_cells = any(map(text.count, DELIMITERS)) and text.strip(_BLANK_CHARACTERS)
+            if has_cells and _NUMERIC_LINE.fullmatch(text):
                 _logger.warning("skipped line %d, which precedes the header", line_number)
                 row_count += 1
-            elif not row_count and any(map(text.count, DELIMITERS)) and text.strip(DELIMITERS):
-                found = found if found and re.search(r"\d:\d\d|\d{6}", text) else text.strip()[:80]
+            elif has_cells and not row_count and not _TIME_CELL.search(text):
+                found = text.strip()[:80]
             if row_count == _MAX_ROWS_BEFORE_HEADER or line_count == _MAX_LINES_BEFORE_HEADER:
                 break
             if line_count == _MAX_ROWS_BEFORE_HEADER:

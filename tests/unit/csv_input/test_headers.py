@@ -135,6 +135,10 @@ def test_numbers_may_be_names():
     assert read_rows(text) == (3 * [({"-2": 5, "-1": 6, "1": 7, "2": 8}, 4, None)], 2)
 
 
+def test_header_of_only_numbers_is_a_row():
+    assert read_rows("label,0,1\n3,0,1\n") == ([({"0": 0, "1": 1}, 3, None)], 0)
+
+
 def test_renamed_label_beside_two_numeric_names_is_a_garbled_row():
     """`1,people,0` is a header only by its author's intent, and `1,ERR,0` is common."""
     assert read_rows(f"label,a,b\n{ROWS}1,people,0\n")[1] == 1

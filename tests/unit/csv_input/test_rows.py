@@ -142,12 +142,13 @@ def test_filter_hides_no_header_and_takes_no_row_for_one():
 
 
 def test_saved_features_are_read_whatever_else_the_header_has(caplog):
-    text = "room,weather,zone,label,a,timestamp,time\n1,wet,5,3,4,1,2\n2,dry,6,3,4,1,2\n"
+    text = "room,weather,zone,label,a,timestamp,time\n1,wet,5,3,4,1,2\n2,dry,6,3,4,1,9\n"
     reader = RowReader(io.StringIO(text), saved_names=["a", "zone"], is_strict=False)
-    assert [(row.features.tolist(), row.time) for row in reader] == [([4, 5], None), ([4, 6], None)]
-    assert reader.list_unused_names() == ["room", "weather", "timestamp", "time"]
+    rows = [(row.features.tolist(), row.time and row.time.seconds) for row in reader]
+    assert rows == [([4, 5], 2), ([4, 6], None)]
+    assert reader.list_unused_names() == ["room", "weather", "timestamp"]
     assert "--where room=1" in caplog.text
-    assert "pass one as --time-column" in caplog.text
+    assert "pass one of them as --time-column" in caplog.text
 
 
 def test_warm_up_that_never_ends_is_invalid():

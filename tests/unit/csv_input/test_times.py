@@ -51,6 +51,7 @@ def read_times(names, *lines, stream_type=PipeInput, **options):
         ("date", "20270108", (DAY, DATE)),
         ("date,millis", "2027-01-08,1234", (DAY, DATE)),
         ("date,time", "2027-01-08,", (DAY, DATE)),
+        ("time,build_date", "60,2026-12-01", (60, RELATIVE)),
         ("time", "60", (60, RELATIVE)),
         ("Time (ms)", "1500000000", (1500000, RELATIVE)),
         ("timestamp,date", "5,01/01/70", (5, RELATIVE)),
@@ -94,7 +95,7 @@ def test_spellings_and_kinds(names, cells, expected):
             {"time": "timestamp"},
         ),
         (
-            "date,export_date,time",
+            "date,created_date,time",
             "2027-01-08,2027-01-09,13:25",
             "may be the date; pass one as --date-column",
             {"date": "date"},

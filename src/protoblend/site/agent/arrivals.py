@@ -18,7 +18,8 @@ class TimedFile(BlockingFile):
     burst, as by a sensor that buffers its output.
     """
 
-    # The Unix time of the lines that the last read completed. None if they may be older.
+    # The Unix time of the lines that the last read completed. None if they may be older, and NaN
+    # if they were waiting before the first read.
     arrival_time: float | None = None
     # On the monotonic clock: the last read, and the last one before the current burst.
     _read_time = _previous_burst_time = -math.inf
@@ -35,5 +36,6 @@ class TimedFile(BlockingFile):
         self._line_count += content.count(b"\n") or content.count(b"\r")
         is_single_line = self._line_count == 1 and content.endswith((b"\n", b"\r"))
         is_recent = self._read_time - self._previous_burst_time <= MAX_DELAY_SECONDS
-        self.arrival_time = round(time.time(), 3) if is_single_line or is_recent else None
+        unknown_time = math.nan if self._line_count == math.inf else None
+        self.arrival_time = round(time.time(), 3) if is_single_line or is_recent else unknown_time
         return byte_count

@@ -7,6 +7,7 @@ from typing import TextIO
 from protoblend.csv_input.columns import ColumnOptions
 from protoblend.csv_input.names import format_names
 from protoblend.csv_input.rows import RowReader
+from protoblend.site.agent.source_check import check_sources
 from protoblend.site.encoder import (
     MAX_FEATURE_COUNT,
     FeatureEncoder,
@@ -29,12 +30,10 @@ def open_reader(stream: TextIO, options: ColumnOptions, store: SiteStore) -> Row
     settings = store.settings
     if not (settings.feature_names or (store.model and store.model.can_predict)):
         settings.column_check = "pending"
-    reader = RowReader(
-        stream,
-        options,
-        saved_names=settings.feature_names or (),
-        is_strict=settings.column_check != "none",
-    )
+    saved_names, is_strict = settings.feature_names or [], settings.column_check != "none"
+    if is_strict and stream.seekable():
+        check_sources(stream, options, saved_names)
+    reader = RowReader(stream, options, saved_names=saved_names, is_strict=is_strict)
     reader.refuses_ambiguous_times &= reader.is_file or settings.column_check == "pending"
     return reader
 

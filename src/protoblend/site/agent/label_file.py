@@ -54,7 +54,7 @@ def read_label_file(
         counts = np.array([line.counts for line in lines])
         counts[[bool(line.count_error) for line in lines]] = np.nan
         if label_options.in_column:
-            if table.time_marks is None and ends is None and not label_options.is_cumulative:
+            if table.time_marks is None and ends is None:
                 _refuse_interval_totals(table, starts)
             if ends is None and table.time_marks == "start":
                 ends = starts + _find_lengths(-starts)

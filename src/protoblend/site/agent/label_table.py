@@ -28,6 +28,7 @@ _ENTRY_WORDS = names.create_word_set("in ins entry entries enter entered boardin
 _EXIT_WORDS = names.create_word_set("out outs exit exits exited leave alightings egress")
 _PASSAGE_WORDS = _ENTRY_WORDS | _EXIT_WORDS | {"footfall", "passages"}
 _AMOUNT_WORDS = names.create_word_set("count amount people persons passengers pax")
+_DURATION_WORDS = names.create_word_set("duration length interval minutes seconds")
 _TIME_VALUE = re.compile(r"\d\d?:\d\d(?!:\w\w:)|1\d{9}(\d{3})*(\.\d*)?$|\d+[-/.]\w+[-/.]\d+[ T]")
 _PASSAGE_ADVICE = "for entries and exits, pass --in-column and --out-column"
 
@@ -99,6 +100,14 @@ class LabelTable(Table[LabelLine]):
             for cell in [self.header.cells[index]]
         ]
         for index, may_be_key in self._other_columns:
+            name = self.header.names[index]
+            if len(self._time_columns) == 1 and _DURATION_WORDS.intersection(
+                names.split_name(name)
+            ):
+                raise AmbiguousInputError(
+                    f"{name[:40]!r} may say how long a label holds. If so, add the column `end`; "
+                    f"otherwise pass {names.format_option('--ignore-column', name)}"
+                )
             if may_be_key:
                 self._sources.forget_column(self.header.names[index])
         time_indices = [index for indices in self._time_columns for index in indices]
@@ -233,7 +242,7 @@ class LabelTable(Table[LabelLine]):
             counts = [flag * (counts[0] if counts else 1.0) for flag in flags]
             if not any(flags):
                 error = format_cell(self._passages[0][0], texts[0])
-        elif self._passages and not all(map(math.isnan, counts)):
+        elif self._passages and any(count > 0 for count in counts):
             # An event leaves the other direction's cell empty.
             is_empty = (not cells[index].strip() for index in self._count_indices)
             counts = [0.0 if flag else count for flag, count in zip(is_empty, counts, strict=True)]

@@ -131,7 +131,8 @@ class RowProcessor:
 
     def _get_output_time(self, row: Row, now: float) -> float | None:
         if row.time is None:
-            return (row.arrival_time or now) if self._reports_arrival_times else None
+            is_known = row.arrival_time and row.arrival_time > 0
+            return (row.arrival_time if is_known else now) if self._reports_arrival_times else None
         if row.time.kind is TimeKind.DATE and self._needs_time_of_day and not self._time_kind:
             if not self._reader.is_file:
                 return now
@@ -147,6 +148,10 @@ class RowProcessor:
         reader = self._reader
         if row.time:
             seconds, kind, fold_seconds = row.time
+        elif row.arrival_time and math.isnan(row.arrival_time):
+            return self._report_uncertain_time(
+                row, "it has no time, and preceded the agent's start"
+            )
         elif row.arrival_time:
             seconds, kind, fold_seconds = row.arrival_time, TimeKind.ABSOLUTE, 0
         elif reader.is_file or reader.has_time_column:

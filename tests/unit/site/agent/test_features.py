@@ -100,6 +100,14 @@ async def test_column_that_is_no_feature_is_refused_until_it_is_ignored(
     assert parse_counts(await call_agent(format_rows(FEATURES, extra=values[:6]))) == COUNTS
 
 
+async def test_file_of_two_rooms_teaches_nothing_until_one_is_selected(cluster, call_agent):
+    text = format_rows(draw_features(300 * [9], seed=2), 300 * [9], room=300 * ["A"])
+    text += format_rows(TRAINING_FEATURES, LABELS, has_header=False, room=45 * ["B"])
+    await call_agent(text, expected_error="line 302: room is 'B', but 'A' .* --where room=A")
+    await call_agent(text, "--where", "room=B")
+    assert get_latest_upload(cluster).classes == (0, 1, 2, 3, 4)
+
+
 async def test_too_many_features_are_refused(call_agent):
     header = "label," + ",".join(f"f{index}" for index in range(51_200))
     await call_agent(header, expected_error="51,200 features; the limit is 16,384")

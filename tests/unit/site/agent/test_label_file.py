@@ -72,6 +72,7 @@ def test_spellings_of_one_file_give_the_same_periods(text):
         ),
         (format_lines("stop_time,label", 1, 2), "--time-marks event or --time-marks end"),
         (format_lines("time,direction,label", "in,1"), "--in-column direction=in"),
+        (format_lines("time,duration,label", "60,1"), "how long a label holds"),
         (format_lines("time,label,left", "1,11:30"), "another time"),
     ],
 )
@@ -159,7 +160,7 @@ def test_interval_totals_label_only_the_times_whose_count_is_known():
     assert list_labels(read_labels(text.replace("time", "end"), **options)) == shifted
 
 
-@pytest.mark.parametrize("cells", ["0,3", "NA,0", "unavailable,0", "-1,0"])
+@pytest.mark.parametrize("cells", ["0,3", "NA,0", "0,", "unavailable,0", "-1,0"])
 def test_wrong_balance_labels_nothing_until_the_daily_reset(cells, caplog):
     text = format_lines("time,in,out", "2,0", cells, "4,0", "1,0", "20,0", "0,5")
     options = {"in_column": "in", "out_column": "out", "time_marks": "event"}

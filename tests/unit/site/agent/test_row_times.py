@@ -88,7 +88,7 @@ def read_bursts(monkeypatch):
             results = []
             while pending:
                 file.readinto(bytearray(8192))
-                results.append(file.arrival_time is not None)
+                results.append((file.arrival_time or 0) > 0)
         monkeypatch.undo()
         return results
 
