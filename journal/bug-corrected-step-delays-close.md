@@ -23,3 +23,5 @@ undid each shift: `closes_at` changed 12 to 51 times in 100 reads. A restart of 
 
 **Test.** `test_a_corrected_step_restores_the_deadline` is expected to fail.
 `test_a_node_that_missed_a_step_does_not_undo_its_shift` fails with the reverted fix.
+
+**Fixed in 0.4.0** by [one rule for the close](close-rule.md).

@@ -26,3 +26,5 @@ fleet does not hedge in every round. Where blends take over 7 s, the 60 s can th
 
 **Tests.** `test_silent_nodes_are_left_in_time_after_a_slightly_early_close`, whose case of a large fleet is expected
 to fail, and `test_slow_blend_after_a_long_last_poll_is_not_hedged` in `tests/unit/site/client/test_late_recovery.py`.
+
+**Fixed in 0.4.0** by [one rule for the close](close-rule.md).

@@ -17,3 +17,5 @@ every node is down leaves the same disks and clocks as a longer outage, after wh
 
 `test_a_step_during_a_full_restart_keeps_the_round_open` is expected to fail. Only the monotonic clock of a machine
 that has not rebooted could tell that step from an outage, and no node saves it.
+
+**From 0.4.0 on,** nodes [save their timers](close-rule.md), so the limit needs a reboot of every machine.

@@ -23,3 +23,6 @@ first start still marks both disks as lost, and needs `recover`.
 **Tests.** `test_swapped_data_directories_work_once_they_are_swapped_back` and
 `test_a_node_rejoins_with_a_copy_of_another_nodes_data_directory` on real nodes, and the tests of another node's disk in
 `tests/unit/membership/test_supervisor.py`, where the limit is expected to fail.
+
+**The limit was removed in 0.4.0.** Every release has recorded the voters, and the progress of each of them except the
+disk's own node. So a disk without a name reveals its owner, and no other node has to answer.

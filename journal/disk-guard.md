@@ -50,3 +50,23 @@ Every byte that nodes 2 and 3 can read, and every message that they get, is the 
 they serve in the second too, and close the round without the acknowledged upload. A second counter in the
 bundle's directory would help only if that is on a device that was not rolled back, which it is not by
 default. Sites could be witnesses, but the only one that holds the receipt may be offline.
+
+## A changed owner is no copy (0.4.0)
+
+Kubernetes runs `chown -R` at each mount of a volume with an `fsGroup`. That changed the sentinel's ctime, so a node
+that restarted while another was down had to rejoin, and two running aggregators of three had no quorum.
+
+| Evidence | Verdict |
+|---|---|
+| The inode number alone | ext4 gives the number of a deleted file to its copy |
+| The inode's generation | The ioctl exists on few file systems, and would need a new field |
+| A symbolic link, which a restore must replace | Copy tools fail on it or follow it, and 0.3.1 would take the disk for a copy |
+| **The birth time, from `statx`** | Chosen. No program can set it |
+
+A new sentinel's ctime is its birth time, so the stored ctime serves as the reference. The format is unchanged, and a
+disk of 0.3.1 passes too. Without birth times, the ctime decides as before.
+
+**Cost.** `cp -a` into the existing files changes only their ctime, as `chown` does. It is noticed only if the copy names
+an older sentinel. So the data directory now gets a new one every second instead of every ten, for one more flush a
+second. Such a restore of a copy from the node's last second is no longer noticed. For `rsync`, which skips unchanged
+files, that window has shrunk from ten seconds to one.

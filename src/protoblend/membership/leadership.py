@@ -57,6 +57,7 @@ class LeadershipMonitor:
         self._kill_member = kill_member
         self._probes: dict[str, _MemberProbe] = {}
         self._window = LatencyWindow()
+        self._sample_time = time.monotonic()
         self._backoff = TransferBackoff()
         self._is_replacing_leader = False
 
@@ -87,7 +88,8 @@ class LeadershipMonitor:
         for name, probe in self._probes.items():
             seconds = probe.get_latency_seconds(now)
             sample[name] = None if seconds is None else seconds + flush_seconds.get(name, 0.0)
-        self._window.add_sample(sample)
+        self._window.add_sample(sample, now - self._sample_time)
+        self._sample_time = now
         for name in self._window.slow_names - self._heartbeats.own_slow_names:
             seconds_by_name = {key: value and round(value, 3) for key, value in sample.items()}
             logger.warning("%s is slow; seconds for a call and a flush: %s", name, seconds_by_name)
@@ -144,7 +146,8 @@ class LeadershipMonitor:
 
     async def _replace_leader(self, leader: _MemberProbe, successor: _MemberProbe) -> None:
         try:
-            if (failure := await self._try_transfer(leader, successor)) and self._must_step_down():
+            failure = await self._try_transfer(leader, successor)
+            if failure and leader.address.name == self._own_name and await self._must_stop(leader):
                 logger.warning("restarting the slow etcd member, which still leads: %s", failure)
                 self._kill_member()
         finally:
@@ -166,9 +169,10 @@ class LeadershipMonitor:
             return f"the transfer failed: {error}"
         return None
 
-    def _must_step_down(self) -> bool:
-        """The successor may have died meanwhile, and the majority may then need this member."""
-        if self._find_leader_name() != self._own_name:
-            return False
-        status = self._probes[self._own_name].status
-        return bool(status and status.is_leader and self._choose_successor(self._own_name))
+    async def _must_stop(self, own: _MemberProbe) -> bool:
+        """The successor's own call may have won meanwhile, or its death may have left this member
+        in the majority. Raises `UnavailableError`.
+        """
+        is_leader = (await self._members.get_status(own.address)).is_leader
+        is_deposed = self._find_leader_name() != self._own_name
+        return is_leader and not is_deposed and self._choose_successor(self._own_name) is not None

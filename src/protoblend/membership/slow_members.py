@@ -7,14 +7,16 @@ member. See journal/slow-nodes.md.
 
 import collections
 import math
+import statistics
 from collections.abc import Collection, Mapping
 
 from protoblend.commit_log.voters import get_majority_size
 
 SAMPLE_INTERVAL_SECONDS = 0.3
-# A sample is slow above this multiple of the majority's latency, plus the margin.
+# A sample is slow above this multiple of the majority's latency and the observer's jitter, plus
+# the margin.
 _LATENCY_FACTOR = 3.0
-_LATENCY_MARGIN_SECONDS = 0.03
+_LATENCY_MARGIN_SECONDS = 0.02
 _WINDOW_SAMPLE_COUNT = 16
 # A member becomes slow with this many slow samples in the window, and stays so down to the second.
 _ENTRY_SAMPLE_COUNT, _EXIT_SAMPLE_COUNT = 7, 2
@@ -30,14 +32,14 @@ _MIN_TENURES_SECONDS = 0.0, 5.0, 15.0, 40.0
 Sample = Mapping[str, float | None]
 
 
-def find_slow_latencies(sample: Sample) -> set[str]:
+def find_slow_latencies(sample: Sample, jitter_seconds: float = 0.0) -> set[str]:
     """Return the members that are far slower than the fastest majority. They are a minority."""
     latencies = {name: seconds for name, seconds in sample.items() if seconds is not None}
     majority_size = get_majority_size(len(sample))
     if len(latencies) < majority_size:
         return set()
     majority_seconds = sorted(latencies.values())[majority_size - 1]
-    limit_seconds = _LATENCY_FACTOR * majority_seconds + _LATENCY_MARGIN_SECONDS
+    limit_seconds = _LATENCY_FACTOR * (majority_seconds + jitter_seconds) + _LATENCY_MARGIN_SECONDS
     return {name for name, seconds in latencies.items() if seconds > limit_seconds}
 
 
@@ -48,10 +50,14 @@ class LatencyWindow:
         self.slow_names: set[str] = set()
         self._slow_sets = collections.deque[set[str]](maxlen=_WINDOW_SAMPLE_COUNT)
         self._samples = collections.deque[Sample](maxlen=_UNREACHABLE_SAMPLE_COUNT)
+        # The errors of the intervals between samples. They grow if the observer lacks CPU time.
+        self._jitters_seconds = collections.deque[float](maxlen=_WINDOW_SAMPLE_COUNT)
 
-    def add_sample(self, sample: Sample) -> None:
+    def add_sample(self, sample: Sample, interval_seconds: float) -> None:
+        """`interval_seconds` is the time since the previous sample."""
         self._samples.append(sample)
-        self._slow_sets.append(find_slow_latencies(sample))
+        self._jitters_seconds.append(abs(interval_seconds - SAMPLE_INTERVAL_SECONDS))
+        self._slow_sets.append(find_slow_latencies(sample, statistics.fmean(self._jitters_seconds)))
         counts = collections.Counter(name for names in self._slow_sets for name in names)
         self.slow_names = {
             name

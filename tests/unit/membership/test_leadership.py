@@ -12,6 +12,7 @@ from protoblend.membership import leadership
 from protoblend.membership.etcd.members import MemberStatus, _Header
 from protoblend.membership.slow_members import (
     SAMPLE_INTERVAL_SECONDS,
+    LatencyWindow,
     choose_successor,
     find_slow_latencies,
 )
@@ -63,8 +64,9 @@ class SimulatedNode:
         if self._cluster.drops_transfers or chr(successor_id) in self._cluster.dead_names:
             await self._cluster.sleep(TIMEOUT_SECONDS)
             raise UnavailableError("timeout")
-        if self._cluster.leader == leader.name:
-            self._cluster.elect_leader(chr(successor_id))
+        if self._cluster.leader != leader.name:
+            raise UnavailableError("not leader")
+        self._cluster.elect_leader(chr(successor_id))
 
     async def _call_member(self, address):
         if address.name in self._cluster.dead_names:
@@ -164,6 +166,19 @@ async def test_a_member_is_killed_once_if_no_transfer_gets_through(start_cluster
     assert len(cluster.elections) == 1
 
 
+async def test_a_leader_whose_transfer_was_overtaken_is_not_killed(start_cluster):
+    cluster = await start_cluster()
+
+    async def lose_race(leader, successor_id):
+        cluster.elect_leader(chr(successor_id))
+        raise UnavailableError("not leader")
+
+    cluster.nodes["a"].transfer_leadership = lose_race
+    cluster.drops_transfers, cluster.flush_seconds = True, {"a": 0.1}
+    await cluster.run_for(10)
+    assert (cluster.leader, cluster.killed_names) == ("b", [])
+
+
 async def test_a_slow_member_that_the_majority_needs_is_not_killed(start_cluster):
     cluster = await start_cluster()
     cluster.drops_transfers = True
@@ -188,7 +203,7 @@ async def test_a_node_with_a_failing_disk_does_not_take_over(start_cluster):
         pytest.param("abc", "b", 1.8, id="follower"),
         pytest.param("abc", "ab", 0.5, id="majority"),
         pytest.param("abcde", "abcde", 0.08, id="uniform"),
-        pytest.param("abc", "a", 0.03, id="within-the-margin"),
+        pytest.param("abc", "a", 0.02, id="within-the-margin"),
         pytest.param("ab", "a", 6.0, id="two-aggregators"),
     ],
 )
@@ -245,6 +260,15 @@ async def test_successive_faults_are_each_handled_at_once(start_cluster):
         assert cluster.leader != slow_name
         cluster.delay_links("", 0)
         await cluster.run_for(10)
+
+
+@pytest.mark.parametrize(("jitter_seconds", "expected"), [(0.001, {"c"}), (0.03, set())])
+def test_an_observer_that_lacks_cpu_time_allows_for_its_own_delays(jitter_seconds, expected):
+    window = LatencyWindow()
+    for sign in (1, -1) * 8:
+        interval_seconds = SAMPLE_INTERVAL_SECONDS + sign * jitter_seconds
+        window.add_sample({"a": FAST_SECONDS, "b": FAST_SECONDS, "c": 0.1}, interval_seconds)
+    assert window.slow_names == expected
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -1,0 +1,72 @@
+# One rule closes a round
+
+## Problem
+
+Any one aggregator could close a round, by the first of three deadlines: the majority's wall clocks, its own
+monotonic clock, and a measured deadline that limited the first to 5 s. Each had been added for one bug. Three
+cases stayed open:
+
+- [One fast monotonic clock](bug-fast-monotonic-clock-closes-early.md) closed a round of 600 s after 560 s.
+- [A corrected step](bug-corrected-step-delays-close.md) left `closes_at` a day late. Its fix had been reverted.
+- [A step during a full restart](bug-full-restart-after-step-closes-round.md) closed the round at once.
+
+They have one cause: one node's evidence was enough.
+
+## Choice
+
+Each node has one monotonic timer for a round, and a round closes when a majority's timers have expired.
+Heartbeats already carried a countdown, also those of 0.3.1, so no format or feature level changes.
+
+| Part | What it fixes by itself |
+|---|---|
+| The majority of timers | The fast clock. A step now moves a close by 0 s, where it could by 5 s |
+| `ShiftDeadline` in both directions, from a majority's countdowns | The corrected step |
+| The file `round-timer`, with the boot identifier | The step during a full restart, unless every machine reboots |
+
+The reverted fix extrapolated old heartbeats, so a node that had missed a step undid its shift. A countdown names the
+`closes_at` that its node had applied. One that names the shifted value was therefore read after the shift. Any
+two majorities share a node, so a reversal needs a clock that has really stepped back.
+
+A file on each node had been rejected, because one node without it would close the round. Under the majority
+rule it cannot. The file needs no flush: only a reboot loses the page cache, and that voids the file anyway.
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| Set every timer from the majority's time | That estimate is late by the event loop's delay, which peaks just after a close. The timer would keep that error for the whole round. A node's own wall clock has none, and the majority outvotes a wrong one |
+| Count the last countdown of a silent node | It is extrapolated by the observer's own clock, so one fast clock would count twice |
+| Leave out a live node that has no timer yet | A node that votes but cannot read the log would block the close of a bare majority |
+| Commit the timers to the log | A new entry and state for a value that only its own node can interpret |
+
+## Costs
+
+- An aggregator that hears no majority's heartbeats closes no round. It could not confirm the close anyway.
+- With one node of three down, the later of the two timers decides. A slow or suspended monotonic clock then
+  delays that close by the time that it has lost.
+
+## What cannot be fixed
+
+Take a round of 600 s, in which every machine stops at 100 s.
+
+1. They boot 3,620 s later. The round is overdue, and P4 wants its blends at once.
+2. They boot 20 s later, with clocks that are 3,600 s fast.
+
+Disks, boot identifiers, monotonic clocks and wall clocks read the same in both, so the round closes in the second
+too. `test_only_a_reboot_of_every_machine_hides_a_step` asserts both, and that the next round is whole.
+
+## Two related cases
+
+**`cluster restart` in short rounds.** It waited for the close inside a health check, which could end after the
+round's first 0.1 s. After three misses it lowered its margin from 10 s to 7 s. It now leaves the health check 1.5 s
+before the close, and polls for the next round every 10 ms. No moment has a larger margin, so the retries and the second
+margin are gone.
+
+**[An early close in a site's last poll](bug-early-close-in-last-poll.md).** The site guessed the time of the close
+from its own last answer, and a large fleet overrode that guess. The open round now states `seconds_since_close`. The
+first watch ends 45 s after the last answer in every fleet, and the site then counts from the stated time. A standby
+that leaves the watch unanswered also ends the allowance for a large fleet. In a fleet whose blends take over 5 s,
+this costs some sites a second watch: by calculation, half of them if blends take 20 s. That was not measured.
+
+**Tests.** `tests/unit/node/state/rounds/test_close_rule.py` runs the real clocks and heartbeats of up to five nodes in
+simulated time. It replaces three files that scripted the internals of the old clock.
