@@ -1,4 +1,4 @@
-"""A state directory of version 0.3.0, with recorded rows, labels from several files and a blend."""
+"""State directories of 0.3.0 and 0.3.1, with recorded rows, several label files and a blend."""
 
 import json
 import shutil
@@ -67,12 +67,17 @@ def read_hour_labels(directory):
     return {hour: values[0] for hour, values in hour_labels.items()}
 
 
+@pytest.fixture(scope="module", params=["0.3.0", "0.3.1"])
+def version(request):
+    return request.param
+
+
 @pytest.fixture(scope="module", params=["float", "integer"])
-def released(request, embedded_cluster, tmp_path_factory):
+def released(request, version, embedded_cluster, tmp_path_factory):
     """The state directory, and a function that counts with a copy of it."""
     cluster, root = embedded_cluster.cluster, tmp_path_factory.mktemp(request.param)
-    environment = create_released_environment("0.3.0")
-    site_id, *peer_ids = site_ids = [f"{request.param}-{index}" for index in range(3)]
+    environment = create_released_environment(version)
+    site_id, *peer_ids = site_ids = [f"{request.param}-{version}-{index}" for index in range(3)]
     tokens = run_cli_json("sites", "enroll", "--cluster", cluster.directory, *site_ids)
     command = [sys.executable, "-c", _WRITE_ENCODER, root / "encoder.npz"]
     subprocess.run(command, env=environment, check=True)
@@ -116,8 +121,8 @@ def directory(released):
     shutil.rmtree(copy)
 
 
-def test_state_opens_whole(directory):
-    expected = describe_state(directory, create_released_environment("0.3.0"))
+def test_state_opens_whole(directory, version):
+    expected = describe_state(directory, create_released_environment(version))
     assert (len(expected["samples"][1]), len(expected["rows"])) == (60, len(HOURS))
     assert expected["blend"][1]
     for _ in range(2):
@@ -138,11 +143,12 @@ def test_repeated_imports_change_nothing(directory):
     assert read_hour_labels(directory) == HOUR_LABELS
 
 
-def test_each_file_still_corrects_its_own_labels(directory):
+def test_each_file_still_corrects_its_own_labels(directory, version):
     import_file(directory, "second.csv", {3: 3, 4: 4}, "--replace")
     assert read_hour_labels(directory) == {0: 0, 1: 7, 3: 3, 4: 4}
     # Version 0.3.0 did not store the label that `first.csv` gave this hour.
     import_file(directory, "wrong.csv", {5: 5}, "--replace")
-    assert read_hour_labels(directory) == {0: 0, 3: 3, 4: 4, 5: 5}
+    restored = {1: 1} if version == "0.3.1" else {}
+    assert read_hour_labels(directory) == {0: 0, 3: 3, 4: 4, 5: 5} | restored
     import_file(directory, "first.csv", {0: 0, 1: 1, 2: 2})
     assert read_hour_labels(directory) == {hour: hour for hour in range(6)}

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from protoblend.site.model import SiteModel
-from tests.support.released import create_released_environment
+from tests.support.released import RELEASED_COMMITS, create_released_environment
 from tests.support.toy_site import ToySite
 
 PROGRAM = """
@@ -25,7 +25,7 @@ model.save(sys.argv[2])
 """
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", RELEASED_COMMITS)
 def test_file_keeps_its_samples_blend_and_rows(version, tmp_path):
     site, path = ToySite(), tmp_path / "input.npz"
     features, labels = site.draw(60, np.arange(9))

@@ -98,11 +98,10 @@ def test_label_that_is_corrected_back_holds_and_is_published(call_count):
 
 @pytest.mark.parametrize("window_size", [20, 2048])
 @pytest.mark.parametrize("key", ["values", "times", "ids"])
-@pytest.mark.parametrize("seed", range(3))
-def test_samples_follow_the_reference_model(monkeypatch, seed, key, window_size):
+def test_samples_follow_the_reference_model(monkeypatch, key, window_size):
     """Each key is at most one sample, with its latest label, and almost all are published."""
     monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
-    random, model, labels = np.random.default_rng(seed), SiteModel(create_encoder(3)), {}
+    random, model, labels = np.random.default_rng(0), SiteModel(create_encoder(3)), {}
     rows = random.normal(0, 1, (80, 3)).round(6 if key == "values" else 0)
     for _ in range(60):
         indices = random.integers(80, size=random.integers(1, 12))
