@@ -1,16 +1,8 @@
-"""Changes a model's samples as an import of labels does, and attacks its uploads."""
+"""Tries to recover a model's samples from its uploads."""
 
 import numpy as np
 
 from protoblend.site.model.blocks import find_complete_blocks
-from protoblend.site.model.samples import create_samples
-
-
-def set_labels(model, rows, labels, times=None):
-    """Like `add_samples`, but the label -1 withdraws a sample."""
-    samples = create_samples(np.asarray(rows, np.float32), labels, times, is_direct=False)
-    model.sample_store, changed_count = model.sample_store.set_labels(samples)
-    return changed_count
 
 
 def select_published(model):

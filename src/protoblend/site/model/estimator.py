@@ -49,6 +49,7 @@ from protoblend.site.model.history import (
     decay_support,
     remove_voided_parts,
 )
+from protoblend.site.model.label_log import NO_LABEL
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.prototypes import compute_prototypes
 from protoblend.site.model.sample_keys import SampleIds
@@ -183,6 +184,20 @@ class SiteModel:
                 f"the encoder's output for features[{is_finite.argmin()}] is not finite"
             )
         samples = create_samples(rows, labels, times, ids)
+        self.sample_store, changed_count = self.sample_store.set_labels(samples)
+        return changed_count
+
+    def set_labels(
+        self,
+        features: ArrayLike,
+        labels: ArrayLike,
+        times: ArrayLike | None = None,
+        *,
+        ids: SampleIds | None = None,
+    ) -> int:
+        """Like `add_samples`, but label -1 withdraws a sample, and the encoder checks no row."""
+        rows = convert_features(features, self.encoder.feature_count)
+        samples = create_samples(rows, labels, times, ids, min_label=NO_LABEL)
         self.sample_store, changed_count = self.sample_store.set_labels(samples)
         return changed_count
 

@@ -37,7 +37,7 @@ def upgrade_samples(
     if (released["index"].view("<u8") >= len(entries)).any():
         raise ValueError("samples are missing")
     own_entries, times = entries[released["index"]], released["time"]
-    samples = create_samples(released["features"], released["label"], times, is_direct=False)
+    samples = create_samples(released["features"], released["label"], times, min_label=NO_LABEL)
     samples["index"], samples["is_direct"] = released["index"], np.isnan(times)
     # Version 0.3.0 may have read only the date of a time, so such a sample's key has none.
     has_only_date = (own_entries & ~LABEL_MASK == samples["digest"]) & (times % _DAY_SECONDS == 0)

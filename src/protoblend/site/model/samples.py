@@ -73,13 +73,11 @@ def create_samples(
     ids: SampleIds | None = None,
     *,
     is_direct: bool = True,
+    min_label: int = 0,
 ) -> NDArray[np.void]:
-    """Return the input of `SampleStore.set_labels`. Raises `ValueError`.
-
-    Without `is_direct`, a label may be `NO_LABEL`.
-    """
+    """Return the input of `SampleStore.set_labels`. Raises `ValueError`."""
     samples = np.zeros(len(rows), create_sample_dtype(rows.shape[1]))
-    samples["label"] = _convert_labels(labels, len(rows), 0 if is_direct else NO_LABEL)
+    samples["label"] = _convert_labels(labels, len(rows), min_label)
     samples["time"] = np.nan if times is None else _convert_times(times, len(rows))
     samples["features"], samples["digest"] = rows, compute_digests(rows)
     if ids is None:
@@ -284,7 +282,7 @@ class _Editor:
     def _match_times(self, equal_rows: dict[int, list[Sample]], new: Sample) -> list[Sample]:
         """Return the samples of the coarse row `new`, if one side lacks the exact time."""
         if math.isnan(new.time):
-            return equal_rows[new.digest]
+            return [old for old in equal_rows[new.digest] if old.key in self._samples]
         if untimed := self._samples.pop(new.digest, None):
             # The first row with a time claims the sample, so equal later rows are new ones.
             untimed.key, untimed.time = new.key, new.time
@@ -297,7 +295,9 @@ class _Editor:
             return []
         resolution_seconds = 60 if new.time % 60 == 0 else 1
         return [
-            old for old in equal_rows[new.digest] if 0 < old.time - new.time < resolution_seconds
+            old
+            for old in equal_rows[new.digest]
+            if 0 < old.time - new.time < resolution_seconds and old.key in self._samples
         ]
 
     def _correct_samples(self, samples: list[Sample], new: Sample) -> None:

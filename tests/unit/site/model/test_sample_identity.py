@@ -6,7 +6,7 @@ import pytest
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model import samples
 from protoblend.site.model.sample_upgrade import upgrade_version_1
-from tests.support.samples import select_published, set_labels
+from tests.support.samples import select_published
 
 LABELS = np.repeat(np.arange(4), 30)
 TIMES = 1_800_000_000.25 + np.arange(120)
@@ -353,5 +353,5 @@ def test_rows_with_the_values_of_withdrawn_samples_are_published():
     model = create_model(2)
     rows = np.random.default_rng(0).normal([-60, -70], 1, (300, 2)).round()
     for label, start_time in (5, 0), (-1, 0), (2, 1000):
-        set_labels(model, rows, 300 * [label], start_time + np.arange(300))
+        model.set_labels(rows, 300 * [label], start_time + np.arange(300))
     assert model.build_upload().classes == (2,)

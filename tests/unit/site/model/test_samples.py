@@ -4,7 +4,7 @@ import pytest
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model import samples
 from protoblend.site.model.estimator import SiteModel
-from tests.support.samples import select_published, set_labels
+from tests.support.samples import select_published
 
 SAMPLE_COUNT = 150
 # With one-hot features, a prototype shows the weight of every sample in it.
@@ -129,7 +129,7 @@ def test_class_of_a_corrected_sample_decides_its_eviction(monkeypatch):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
     model, rows = SiteModel(create_encoder(8)), np.random.default_rng(0).normal(size=(630, 8))
     model.add_samples(rows[:30], 30 * [3])
-    set_labels(model, rows[:30], 10 * [3, 18, -1])
+    model.set_labels(rows[:30], 10 * [3, 18, -1])
     model.add_samples(rows[30:], 600 * [3])
     upload = model.build_upload()
     assert (upload.classes, upload.sample_counts) == ((3, 18), (48, 9))
@@ -170,13 +170,13 @@ def test_set_labels_corrects_withdraws_and_restores():
         ([1, 1, 1, 2, 2, 2], 6, (1, 2)),
     ):
         records = dict(model.export_records())
-        assert set_labels(model, ONE_HOT[:6], labels) == change_count
+        assert model.set_labels(ONE_HOT[:6], labels) == change_count
         # A store writes only the records whose keys are new.
         new_records = model.export_records()
         model = SiteModel.from_records(
             {key: records.get(key) or new_records[key] for key in new_records}
         )
-        assert set_labels(model, ONE_HOT[:6], labels) == 0
+        assert model.set_labels(ONE_HOT[:6], labels) == 0
         assert model.get_samples()[1].tolist() == [label for label in labels if label >= 0]
         assert (model.build_upload().classes, model.can_predict) == (classes, bool(classes))
 
@@ -204,3 +204,19 @@ def test_equal_coarse_rows_at_other_times_are_other_samples():
     assert model.add_samples(rows[:, :2], labels, times) == 0
     assert model.add_samples(rows[:1, :2], [1], times[:1]) == 1
     assert model.get_samples()[1].tolist() == [1, *labels[1:]]
+
+
+@pytest.mark.parametrize("feature_count", [2, 8])
+def test_random_calls_leave_a_valid_store(monkeypatch, feature_count):
+    """Few distinct rows, with exact, rounded and missing times, and withdrawals."""
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 25)
+    random, model = np.random.default_rng(0), SiteModel(create_encoder(feature_count))
+    rows, records = random.integers(3, size=(6, feature_count)), {}
+    for _ in range(300):
+        times = random.choice([np.nan, 0, 60, 61, *np.arange(60.5, 80)], 5)
+        model.set_labels(rows[random.integers(6, size=5)], random.integers(-1, 3, 5), times)
+        for key, value in model.export_records().items():
+            assert records.setdefault(key, value) == value
+        model = SiteModel.from_records(model.export_records())
+        keys = model.sample_store.samples["key"]
+        assert len(set(keys)) == len(keys) <= 25

@@ -8,7 +8,7 @@ import pytest
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model import samples
 from protoblend.site.model.shared_mean import DAY_SECONDS
-from tests.support.samples import Observer, set_labels
+from tests.support.samples import Observer
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
@@ -60,7 +60,7 @@ def test_corrections_and_resets_reveal_little_more_than_a_block(monkeypatch, eve
         if event == "reset" and step % 3 == 0:
             model = SiteModel.from_records(model.create_successor(model.encoder).export_records())
         rows = observer.rows[random.choice(24, 6, replace=False)]
-        set_labels(model, rows, random.integers(-(event == "correction"), 2, 6))
+        model.set_labels(rows, random.integers(-(event == "correction"), 2, 6))
         observer.observe_upload(model)
     assert len(observer.sums) > 25
     assert observer.compute_min_error() > 0.65
