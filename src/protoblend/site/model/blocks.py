@@ -74,6 +74,8 @@ class BlockIndex:
         # The number of blocks ever opened, which is the identifier of the next one.
         self.block_count, self._max_extension = block_count, max_extension
         self._complete_blocks: dict[int, list[Sample]] = {}
+        # The samples that have joined a block since the caller last emptied this set.
+        self.changed_samples = set[Sample]()
         # By class: the open block, a heap of (expiry, block), and the size of the complete blocks.
         self._open_blocks: list[list[Sample]] = [[] for _ in range(CLASS_COUNT)]
         self._expiries: list[list[tuple[int, int]]] = [[] for _ in range(CLASS_COUNT)]
@@ -91,6 +93,7 @@ class BlockIndex:
             self.add_sample(sample)
 
     def add_sample(self, sample: Sample) -> None:
+        self.changed_samples.add(sample)
         members = self._open_blocks[sample.label]
         if members:
             sample.block = members[0].block

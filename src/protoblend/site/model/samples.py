@@ -1,5 +1,6 @@
 """`SampleStore`: a site's labelled samples, identified by key."""
 
+import contextlib
 import itertools
 import math
 import secrets
@@ -124,6 +125,10 @@ class SampleStore:
     block_count: int = 0
     correction_count: int = 0
     last_run: RowRun = field(default_factory=RowRun)
+    # At most one result of `take_index`. Building it costs four times as much as adding a sample.
+    _spare_indexes: list[tuple[dict[int, Sample], BlockIndex]] = field(
+        default_factory=list, init=False, repr=False
+    )
 
     @classmethod
     def create_empty(cls, feature_count: int, secret: bytes = b"") -> "SampleStore":
@@ -217,6 +222,14 @@ class SampleStore:
             return np.zeros(len(keys), bool)
         return np.asarray(retired.take(retired.searchsorted(keys), mode="clip") == keys)
 
+    def take_index(self) -> tuple[dict[int, Sample], BlockIndex]:
+        """Return the samples by key, and their blocks. The caller may change both."""
+        with contextlib.suppress(IndexError):
+            return self._spare_indexes.pop()
+        samples = [Sample(*fields) for fields in self.samples[_FIELD_NAMES].tolist()]
+        blocks = BlockIndex(samples, self.block_count, _MAX_EXTENSION_RATIO * WINDOW_SIZE)
+        return {sample.key: sample for sample in samples}, blocks
+
     @cached_property
     def is_faulty(self) -> Booleans:
         return find_faulty_samples(self.samples)
@@ -227,9 +240,8 @@ class _Editor:
 
     def __init__(self, store: SampleStore) -> None:
         self._store, self.changed_count = store, 0
-        samples = [Sample(*fields) for fields in store.samples[_FIELD_NAMES].tolist()]
-        self._samples = {sample.key: sample for sample in samples}
-        self._blocks = BlockIndex(samples, store.block_count, _MAX_EXTENSION_RATIO * WINDOW_SIZE)
+        self._samples, self._blocks = store.take_index()
+        self._removed_indices: list[int] = []
         self._entries: list[int] = []
         self._added_count, self._correction_count = store.added_count, store.correction_count
         self._run = store.last_run
@@ -263,7 +275,8 @@ class _Editor:
                 samples[index].exposure = LATER_BLOCK
             self._add_sample(samples[index])
         is_added = np.array([self._samples.get(item.key) is item for item in samples], bool)
-        return self._create_store(new, is_added)
+        new_indices = [sample.index for sample in itertools.compress(samples, is_added)]
+        return self._create_store(new, is_added, new_indices)
 
     def _find_logged_labels(self, new: NDArray[np.void], is_coarse: Booleans) -> Integers:
         """A coarse row may lack its time, here or in the log, unless it is newer than all."""
@@ -287,7 +300,7 @@ class _Editor:
             # The first row with a time claims the sample, so equal later rows are new ones.
             untimed.key, untimed.time = new.key, new.time
             self._samples[new.key] = untimed
-            self._entries.append(new.key | untimed.label)
+            self._entries += new.digest | WITHDRAWN, new.key | untimed.label
             self._correction_count += 1
             return [untimed]
         is_rounded = new.is_direct and new.time % 1 == 0 and new.time <= self._latest_time
@@ -308,6 +321,7 @@ class _Editor:
             if sample.label != old_label:
                 continue
             sample.is_direct = new.is_direct
+            self._blocks.changed_samples.add(sample)
             if not new.is_direct and sample.time != new.time:
                 # An import finds the sample by the time of its recorded row from now on.
                 sample.time = new.time
@@ -318,7 +332,7 @@ class _Editor:
     def _change_label(self, sample: Sample, label: int) -> None:
         self._blocks.remove_sample(sample)
         if label == NO_LABEL:
-            del self._samples[sample.key]
+            self._remove_sample(sample)
         else:
             sample.label = label
             self._blocks.add_sample(sample)
@@ -342,17 +356,29 @@ class _Editor:
         self.changed_count += 1
         if len(self._samples) > WINDOW_SIZE:
             for evicted in self._blocks.evict_samples():
-                del self._samples[evicted.key]
+                self._remove_sample(evicted)
 
-    def _create_store(self, new: NDArray[np.void], is_added: Booleans) -> SampleStore:
-        store = self._store
-        retained = sorted(self._samples.values(), key=attrgetter("index"))
-        fields = np.array(list(map(attrgetter(*_FIELD_NAMES), retained)), _FIELDS)
-        is_retained = np.append(np.isin(store.samples["index"], fields["index"]), is_added)
-        samples = concatenate_selected(store.samples, new, is_retained)
-        samples[_FIELD_NAMES] = fields
-        needs_secret = not store.secret and find_guessable_rows(samples["features"]).any()
-        return SampleStore(
+    def _remove_sample(self, sample: Sample) -> None:
+        del self._samples[sample.key]
+        self._blocks.changed_samples.discard(sample)
+        self._removed_indices.append(sample.index)
+
+    def _create_store(
+        self, new: NDArray[np.void], is_added: Booleans, new_indices: list[int]
+    ) -> SampleStore:
+        store, changed = self._store, self._blocks.changed_samples
+        is_retained = ~np.isin(store.samples["index"], self._removed_indices)
+        samples = concatenate_selected(store.samples, new, np.append(is_retained, is_added))
+        samples["index"][len(samples) - len(new_indices) :] = new_indices
+        fields = np.array(list(map(attrgetter(*_FIELD_NAMES), changed)), _FIELDS)
+        indices = samples["index"].searchsorted(fields["index"])
+        for name in _FIELD_NAMES:
+            samples[name][indices] = fields[name]
+        changed.clear()
+        # Without new rows, the samples come from another version or have other columns.
+        rows = (new if len(new) else samples)["features"]
+        needs_secret = not store.secret and find_guessable_rows(rows).any()
+        result = SampleStore(
             samples,
             store.log.append_entries(np.array(self._entries, np.int64)),
             store.retired_keys,
@@ -362,6 +388,8 @@ class _Editor:
             self._correction_count,
             self._run,
         )
+        result._spare_indexes.append((self._samples, self._blocks))
+        return result
 
 
 def _find_identified(samples: NDArray[np.void]) -> Booleans:

@@ -1,3 +1,5 @@
+import copy
+
 import numpy as np
 import pytest
 
@@ -113,8 +115,9 @@ def test_samples_follow_the_reference_model(monkeypatch, key, window_size):
         expected_count = len(new.items() - labels.items())
         assert [model.add_samples(*arguments, **options) for _ in range(2)] == [expected_count, 0]
         labels |= new
-        upload, model = model.build_upload(), SiteModel.from_records(model.export_records())
-        assert model.build_upload().prototypes == upload.prototypes
+        restarted = SiteModel.from_records(model.export_records())
+        assert model.build_upload().prototypes == restarted.build_upload().prototypes
+        model = restarted if random.random() < 0.3 else model
         features, retained_labels, retained_times = model.get_samples()
         retained = retained_times.astype(int) % 1000
         assert len(set(retained)) == len(retained) >= min(len(labels), window_size - 6)
@@ -217,6 +220,16 @@ def test_random_calls_leave_a_valid_store(monkeypatch, feature_count):
         model.set_labels(rows[random.integers(6, size=5)], random.integers(-1, 3, 5), times)
         for key, value in model.export_records().items():
             assert records.setdefault(key, value) == value
-        model = SiteModel.from_records(model.export_records())
+        restarted = SiteModel.from_records(model.export_records())
+        model = restarted if random.random() < 0.3 else model
         keys = model.sample_store.samples["key"]
         assert len(set(keys)) == len(keys) <= 25
+
+
+def test_copies_of_a_model_add_samples_independently():
+    model = SiteModel(create_encoder(SAMPLE_COUNT))
+    model.add_samples(ONE_HOT[:2], [1, 1])
+    other = copy.copy(model)
+    for item, index in (model, 2), (other, 3):
+        item.add_samples(ONE_HOT[[index]], [1])
+        assert item.build_upload().get_prototypes()[0].nonzero()[0].tolist() == [0, 1, index]
