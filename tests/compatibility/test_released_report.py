@@ -1,19 +1,15 @@
 """The outcome history that a node of 0.2.0 stored gives the same report in this version."""
 
-import contextlib
-
-from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.commands import NEWEST_VERSIONS
 from tests.support.api_client import ApiClient, create_upload_body
 from tests.support.cluster import (
-    MANUAL_ROUND_SECONDS,
-    print_node_logs,
     run_cli,
     run_cli_json,
     wait_until,
 )
 from tests.support.released import create_released_environment
+from tests.support.released_nodes import run_released_node
 
 # The oldest rounds are then merged into an hour.
 ROUND_COUNT = 39
@@ -37,15 +33,7 @@ def read_totals(directory):
 
 async def test_the_history_opens_from_the_log_and_from_a_backup(tmp_path):
     directory, environment = tmp_path / "cluster", create_released_environment("0.2.0")
-    (node,) = plan_cluster([None], []).nodes
-    arguments = f"--host={node.host}:{node.port}", "--round-interval", MANUAL_ROUND_SECONDS
-    run_cli("cluster", "init", directory, *arguments, env=environment)
-    local = LocalCluster(directory)
-    with contextlib.ExitStack() as stack:
-        stack.callback(print_node_logs, local)
-        stack.callback(local.stop)
-        local.start_node(node.name, environment)
-        local.wait_until_ready()
+    with run_released_node("0.2.0", directory) as local:
         api = ApiClient(local.cluster)
         api.change_sites(["bus", "hotel"])
         for _ in range(ROUND_COUNT):
@@ -57,7 +45,7 @@ async def test_the_history_opens_from_the_log_and_from_a_backup(tmp_path):
         run_cli("backup", tmp_path / "backup.zip", "--cluster", directory, env=environment)
 
         local.stop()
-        local.start_node(node.name)
+        local.start_node(local.node_names[0])
         local.wait_until_ready()
         assert read_totals(directory) == expected
         await wait_until(
