@@ -160,7 +160,7 @@ class Registry(msgspec.Struct, kw_only=True):
         return {holder.verifier[:TOKEN_HASH_SIZE_BYTES] for holder in holders if holder.verifier}
 
     def _record_room_type(self, site_id: str, bucket: int) -> None:
-        site = self.sites[site_id]
+        site = self.sites.get(site_id, _UNKNOWN_SITE)
         if bucket != NO_ROOM_TYPE and site.room_type_bucket not in (bucket, ALL_ROOM_TYPES):
             merged = bucket if site.room_type_bucket == NO_ROOM_TYPE else ALL_ROOM_TYPES
             self.sites[site_id] = replace(site, room_type_bucket=merged)

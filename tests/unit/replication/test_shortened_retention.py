@@ -4,6 +4,7 @@ import io
 import shutil
 import zipfile
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -62,7 +63,7 @@ async def test_a_backup_has_the_payload_whose_manifest_is_deleted(cluster):
     node = cluster.nodes["a"]
     with zipfile.ZipFile(io.BytesIO(), "w") as archive:
         client = SimpleNamespace(get_records=get_records)
-        download = RoundDownload(client, archive, node.follower.state)
+        download = RoundDownload(client, archive, node.follower.state, AsyncMock())
         await download.copy_rounds()
         (name,) = (name for name in archive.namelist() if "/1.uploads/" in name)
         assert CONTENT.payload in archive.read(name)
