@@ -61,7 +61,11 @@ def released_cluster(tmp_path):
 async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cluster, tmp_path):
     local, cluster = released_cluster, released_cluster.cluster
     option = ["--cluster", local.directory]
-    tokens = enroll_sites(cluster)
+    site_ids, released = (
+        [f"bus-{index}" for index in range(6)],
+        create_released_environment("0.1.0"),
+    )
+    tokens = run_cli_json("sites", "enroll", *site_ids, *option, env=released)
     path = "/v1/sites/bus-0/rounds/1/uploads/0"
     upload = create_upload_body()
     assert call_until_answered(cluster, tokens["bus-0"], "PUT", path, upload, "worker1")[0] == 201
@@ -69,7 +73,7 @@ async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cl
     all_tokens = [*tokens.values(), cluster.admin_token]
     assert find_exposed_tokens(stolen_bundle, all_tokens) == all_tokens
 
-    # The worker stays down at first, and holds the cluster at feature level 2.
+    # The worker stays down at first, and holds the cluster at feature level 4.
     local.stop()
     aggregator_names = [node.name for node in cluster.aggregators]
     for name in aggregator_names:
@@ -79,7 +83,7 @@ async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cl
     run_cli("settings", "set", "--algorithm-version", 1, *option)
     run_round(cluster, tokens)
     output = run_cli("settings", "show", *option).stdout
-    assert "Feature level 2" in output
+    assert "Feature level 4" in output
     assert "Waiting for worker1: start it" in output
 
     local.start_node("worker1")

@@ -68,7 +68,7 @@ class LearnerHandshake:
 
     def _get_confirming_names(self, learner_id: int) -> set[str]:
         reports = self._get_reports().items()
-        return {name for name, item in reports if item.confirmed_learner_id in (None, learner_id)}
+        return {name for name, item in reports if item.confirmed_learner_id == learner_id}
 
     def _get_reports(self) -> dict[str, DiskReport]:
         return self._heartbeats.get_disk_reports(since_time=0.0)

@@ -1,17 +1,29 @@
 """Raises the cluster's feature level and algorithm version once every node supports them.
 
-See journal/feature-levels.md.
+See journal/feature-levels.md and journal/oldest-supported-release.md.
 """
 
 import logging
 from collections.abc import Callable
 
-from protoblend.commit_log.commands import NEWEST_VERSIONS, RaiseVersions
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1, NEWEST_VERSIONS, RaiseVersions
+from protoblend.commit_log.state import ClusterState
+from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.heartbeats import FailureDetector, Heartbeat
 from protoblend.protocol.admin import ClusterVersions, Versions
 from protoblend.replication.follower import LogFollower
 
 logger = logging.getLogger(__name__)
+
+
+def get_upgrade_reason(state: ClusterState) -> str | None:
+    """Return why a node accepts no site and no change, which is so below the level of 0.3.1."""
+    if state.feature_level >= FEATURE_LEVEL_0_3_1:
+        return None
+    return (
+        f"the cluster has feature level {state.feature_level}, and this node needs "
+        f"{FEATURE_LEVEL_0_3_1}; if a node runs an earlier release, upgrade to 0.3.1 first"
+    )
 
 
 class Upgrader:
@@ -63,18 +75,22 @@ class Upgrader:
         if not self._is_raised_by(NEWEST_VERSIONS):
             return
         epoch = self._follower.state.membership.epoch
-        if self._follower.state.feature_level == 1:
-            # Only stored data has level 1: no node of that level may run beside this one.
-            await self._follower.submit_or_raise(RaiseVersions(epoch=epoch, versions=Versions(2)))
         nodes = (await self.get_versions()).nodes
         supported = [versions for versions in nodes.values() if versions is not None]
         common = Versions(
             min(versions.feature_level for versions in supported),
             min(versions.algorithm_version for versions in supported),
         )
-        if len(supported) == len(nodes) and self._is_raised_by(common):
+        if len(supported) < len(nodes):
+            # Only stored data has a level below that of 0.3.1, so a silent node does not hold it.
+            voter_names = self._follower.state.membership.voters.keys()
+            live_count = sum(nodes[name] is not None for name in voter_names)
+            if live_count < get_majority_size(len(voter_names)):
+                return
+            common = Versions(min(common.feature_level, FEATURE_LEVEL_0_3_1))
+        if common.feature_level >= FEATURE_LEVEL_0_3_1 and self._is_raised_by(common):
             await self._follower.submit_or_raise(RaiseVersions(epoch=epoch, versions=common))
-            logger.info("every node supports %s", common)
+            logger.info("raised the versions to %s", common)
 
     def _is_raised_by(self, versions: Versions) -> bool:
         state = self._follower.state

@@ -64,11 +64,15 @@ def test_a_pin_made_at_level_1_holds_until_it_is_released():
             {"a", "removed"},
             NEWEST_VERSIONS.feature_level,
         ),
-        ({"b": NEWEST_VERSIONS, "c": Versions(2)}, [], set(), 2),
-        ({"b": NEWEST_VERSIONS}, [], set(), 2),
-        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS, "worker": Versions(2)}, [], set(), 2),
-        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, ["worker"], set(), 2),
-        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, [], {"worker"}, 2),
+        ({"b": NEWEST_VERSIONS, "c": Versions(4)}, [], set(), 4),
+        ({"b": NEWEST_VERSIONS}, [], set(), 4),
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS, "worker": Versions(4)}, [], set(), 4),
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, ["worker"], set(), 4),
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, [], {"worker"}, 4),
+        # A node before 0.3.1 runs, or a majority may run one.
+        ({"b": NEWEST_VERSIONS, "c": Versions(3)}, [], set(), 1),
+        ({"b": NEWEST_VERSIONS, "worker": Versions(3)}, [], set(), 1),
+        ({"worker": NEWEST_VERSIONS}, [], set(), 1),
     ],
 )
 async def test_the_level_rises_only_if_every_node_supports_it(

@@ -11,6 +11,7 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.status import collect_status, require_listed_nodes
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS, LocalCluster
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1
 from protoblend.protocol.admin import NodeAddress, NodeStatus
 from protoblend.protocol.errors import ProblemError
 
@@ -42,6 +43,9 @@ async def restart_nodes(
             "`protoblend nodes add` first"
         )
     await _wait_until_healthy(client, 0, _HEALTH_TIMEOUT_SECONDS)
+    for name, versions in (await client.get_versions()).nodes.items():
+        if versions and versions.feature_level < FEATURE_LEVEL_0_3_1:
+            raise AdminError(f"{name} runs a release before 0.3.1; upgrade it to 0.3.1 first")
     leader_names = {n.name for n in (await collect_status(client)).nodes if n.is_etcd_leader}
     # With the leader last, the whole restart costs one election.
     for node in sorted(cluster.nodes, key=lambda node: node.name in leader_names):

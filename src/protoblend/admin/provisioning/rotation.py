@@ -81,11 +81,8 @@ async def remove_operator(client: AdminClient, name: str) -> OperatorRemoval:
 
 
 async def _find_known_tokens(client: AdminClient, name: str) -> OperatorRemoval:
-    """Before feature level 3, only the audit log records who issued an operator's token."""
-    has_record = (await client.get_versions()).current.feature_level >= 3
-    sites = await client.list_sites(
-        SiteFilter(shown_to=name) if has_record else SiteFilter(revoked=False)
-    )
+    """Of an operator's token from before feature level 3, only the audit log has the issuer."""
+    sites = await client.list_sites(SiteFilter(shown_to=name))
     issuers = {
         entry.detail.partition(" ")[0] or ADMIN_NAME: entry.operator
         for entry in await client.list_audit_entries()

@@ -21,19 +21,18 @@ class DiskReport(msgspec.Struct, frozen=True):
     status: DiskStatus
     progress: Progress
     progress_by_node: dict[str, Progress] = msgspec.field(name="peer_progress")
-    # A node below feature level 3 omits these fields.
     etcd_cluster_version: MinorVersion = ()
     etcd_program_version: MinorVersion = ()
-    # A node before 0.3.1 omits these. The newest membership that the node has saved:
+    # The newest membership that the node has saved:
     voters: list[NodeAddress] = []
     membership_epoch: int = 0
     # See `Founding`. Only a new disk has an obstacle.
     has_started: bool = False
     has_snapshot: bool = False
     founding_obstacle: str | None = None
-    # See `LearnerHandshake`. 0 means no learner, and None that the node takes no part.
+    # See `LearnerHandshake`. 0 means no learner.
     learner_id: int = 0
-    confirmed_learner_id: int | None = None
+    confirmed_learner_id: int = 0
     # The epoch of this node's admission if that is failing, so that another node may go first.
     failing_epoch: int | None = None
 

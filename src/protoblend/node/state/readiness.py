@@ -9,6 +9,7 @@ from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, verify_version_
 from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.membership.heartbeats import Heartbeat
 from protoblend.membership.roles import Role
+from protoblend.membership.upgrades import get_upgrade_reason
 from protoblend.node.state.front_ends import FrontEndPool
 from protoblend.node.state.rounds.scheduler import Scheduler
 from protoblend.protocol.admin import NodeAddress
@@ -111,6 +112,7 @@ class Readiness:
             self._role.get_waiting_reason()
             or self._follower.failure
             or self._kernel_check.unready_reason
+            or get_upgrade_reason(self._follower.state)
         ):
             return reason
         version = self._follower.state.open_round.record.algorithm_version

@@ -9,7 +9,6 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
 from threadpoolctl import threadpool_limits
 
 from protoblend.protocol.rounds import Manifest
@@ -54,22 +53,6 @@ def check_histories(
     for directory in directories:
         checker.check_sites(History(directory), outages)
     return checker.build_report(checker.check_rounds())
-
-
-def _select_distinct_manifests(paths: list[Path]) -> list[Path]:
-    """A driver of release 0.2.0 records a manifest without the fields of later feature levels."""
-    unset = msgspec.UNSET
-
-    def is_reduced_copy(path: Path, other: Path) -> bool:
-        if path.parent == other.parent or path.name == other.name:
-            return False
-        whole = read_manifest(other)
-        record = msgspec.structs.replace(whole.record, first_valid_round=unset)
-        reduced = msgspec.structs.replace(whole, record=record, sketches=unset, payload_ages=unset)
-        return read_manifest(path) == reduced
-
-    kept = (path for path in paths if not any(is_reduced_copy(path, other) for other in paths))
-    return list({path.name: path for path in kept}.values())
 
 
 class _Checker:
@@ -124,7 +107,7 @@ class _Checker:
         reports = []
         recomputations = []
         for round_number, evidence in sorted(self._evidence.items()):
-            paths = _select_distinct_manifests(self._manifest_paths[round_number])
+            paths = list({path.name: path for path in self._manifest_paths[round_number]}.values())
             if len(paths) > 1:
                 detail = f"nodes returned {len(paths)} different manifests of round {round_number}"
                 self._log.add_findings([(Rule.CLOSED_ROUND_CHANGED, detail)])

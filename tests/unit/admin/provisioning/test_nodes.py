@@ -53,6 +53,7 @@ async def test_a_restart_reads_the_close_again_after_a_longer_wait(cluster, monk
     remaining_seconds = [15, 7, 9]
     client = AsyncMock(cluster=cluster)
     client.get_current_round.side_effect = lambda: Mock(seconds_until_close=remaining_seconds.pop())
+    client.get_versions.return_value = Mock(nodes={})
     monkeypatch.setattr(restart, "collect_status", AsyncMock(return_value=Mock(nodes=[])))
     monkeypatch.setattr(restart, "_wait_until_healthy", AsyncMock())
     monkeypatch.setattr(restart, "_run_command", AsyncMock(side_effect=AdminError("restarted")))

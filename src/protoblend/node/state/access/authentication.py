@@ -12,6 +12,7 @@ import msgspec
 
 from protoblend.commit_log.commands import Operator
 from protoblend.config.node import NodeBundle
+from protoblend.membership.upgrades import get_upgrade_reason
 from protoblend.node.state.access.bundle_secrets import BundleSecrets
 from protoblend.protocol import tokens
 from protoblend.protocol.admin import OperatorRole
@@ -160,7 +161,7 @@ class Authenticator:
             site_id, generation = tokens.parse_site_token(token)
         except ValueError:
             raise create_token_error() from None
-        if reason := self._get_waiting_reason():
+        if reason := self._get_waiting_reason() or get_upgrade_reason(self._follower.state):
             raise UnavailableError(reason)
         site = self._follower.state.sites.get(site_id)
         if site is None or generation > site.token_generation:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from protoblend.commit_log import commands
 from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal
 from protoblend.commit_log.state import STALE_EPOCH, ClusterState
+from protoblend.membership.upgrades import get_upgrade_reason
 from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
@@ -52,6 +53,8 @@ class ChangeCommitter:
 
     async def commit_change(self, request: ChangeRequest, prepare: Preparation[_Answer]) -> _Answer:
         """Call `prepare` again after each concurrent change. Raises `ProblemError`."""
+        if reason := get_upgrade_reason(self._follower.state):
+            raise UnavailableError(reason)
         async with self._lock:
             for _ in range(_MAX_ATTEMPT_COUNT):
                 state = self._follower.state

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from protoblend.commit_log import commands
 from protoblend.commit_log.commands import AuditRecord, Operator, TokenRecord
 from protoblend.commit_log.state import ClusterState
+from protoblend.membership.upgrades import get_upgrade_reason
 from protoblend.node.state.access import sealing
 from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
 from protoblend.node.state.access.bundle_secrets import BundleSecrets
@@ -75,7 +76,6 @@ class Issuer:
                     site = state.sites[site_id]
                     key, generation = keys[site.key_index], site.token_generation
                 site_tokens[site_id] = create_token(key, site_id, generation).decode()
-            has_level = state.feature_level >= commands.FinishRotation.feature_level
             cohorts = {
                 site_id: cohort
                 for site_id, cohort in change.cohorts.items()
@@ -85,8 +85,8 @@ class Issuer:
                 key_index=len(keys) - 1,
                 tokens=records,
                 cohorts=cohorts,
-                shown_site_ids=site_ids if state.feature_level >= 3 else [],
-                rotated_for=rotated_for if has_level else None,
+                shown_site_ids=site_ids,
+                rotated_for=rotated_for,
                 keeps_uploads=change.keep_uploads,
                 audit=audit,
             )
@@ -142,14 +142,12 @@ class Issuer:
                     raise ProblemError(ErrorCode.CHANGE_REFUSED, "the token is already in use")
             if is_new and operators.get(name, operator).verifier != operator.verifier:
                 raise ProblemError(ErrorCode.CHANGE_REFUSED, f"operator {name!r} already exists")
-            operators[name] = operator
-            if (state := self._follower.state).feature_level >= 3:
-                holders = state.get_token_holders(caller.name)
-                if name == caller.name:
-                    # A removed operator's rotation is noticed, as it invalidates `admin.token`.
-                    holders.intersection_update(state.operators)
-                known_to = tuple(sorted(holders))
-                operators[name] = replace(operator, issued_by=caller.name, known_to=known_to)
+            holders = (state := self._follower.state).get_token_holders(caller.name)
+            if name == caller.name:
+                # A removed operator's rotation is noticed, as it invalidates `admin.token`.
+                holders.intersection_update(state.operators)
+            known_to = tuple(sorted(holders))
+            operators[name] = replace(operator, issued_by=caller.name, known_to=known_to)
 
         await self._change_operators(request, change_operators, audit)
 
@@ -168,7 +166,7 @@ class Issuer:
 
     async def import_secrets(self) -> None:
         """Commit the verifiers of level 1's tokens, and then delete the bundle's secrets."""
-        if not self._has_secrets or self._follower.state.feature_level == 1:
+        if not self._has_secrets or get_upgrade_reason(self._follower.state):
             return
         key, admin_token = self._secrets.site_key, self._secrets.admin_token
         if key is not None and admin_token is not None:
@@ -216,8 +214,8 @@ class Issuer:
     async def _initialize_operators(self, admin_token: bytes) -> None:
         """Create the first operator and the site keys, unless another node has."""
         state = self._follower.state
-        if state.feature_level == 1:
-            raise UnavailableError("the cluster is upgrading its state from feature level 1")
+        if reason := get_upgrade_reason(state):
+            raise UnavailableError(reason)
         if not state.operators:
             # The key of level 1 has index 0. It was in every bundle, so no new token uses it.
             keys = [self._get_level_1_key()] if state.sites else []
@@ -275,10 +273,9 @@ def _create_operator_change(
     keys: list[bytes],
     audit: AuditRecord | None,
 ) -> commands.ChangeOperators:
-    has_level = state.feature_level >= commands.FEATURE_LEVEL_0_3_1
     return commands.ChangeOperators(
         previous_revision=state.operators_revision,
-        operators=sealing.seal_for_admins(operators, keys, may_share_list=has_level),
+        operators=sealing.seal_for_admins(operators, keys),
         site_key_count=len(keys),
         audit=audit,
     )

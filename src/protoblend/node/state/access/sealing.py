@@ -36,12 +36,10 @@ def seal_site_keys(operator: Operator, site_keys: list[bytes] | bytes) -> Operat
     return msgspec.structs.replace(operator, sealed_site_keys=sealed_keys, encrypted_site_keys=b"")
 
 
-def seal_for_admins(
-    operators: dict[str, Operator], site_keys: list[bytes], *, may_share_list: bool
-) -> dict[str, Operator]:
-    """With `may_share_list`, the size grows with admins plus keys, not with their product."""
+def seal_for_admins(operators: dict[str, Operator], site_keys: list[bytes]) -> dict[str, Operator]:
+    """The size grows with admins plus keys, not with their product."""
     admin_count = sum(operator.role == "admin" for operator in operators.values())
-    is_shared = may_share_list and admin_count * len(site_keys) > _MAX_KEY_COPY_COUNT
+    is_shared = admin_count * len(site_keys) > _MAX_KEY_COPY_COUNT
     list_key = ChaCha20Poly1305.generate_key()
     sealed = {
         name: seal_site_keys(operator, list_key if is_shared else site_keys)
@@ -49,7 +47,7 @@ def seal_for_admins(
     }
     if is_shared and ADMIN_NAME in sealed:
         data = ChaCha20Poly1305(list_key).encrypt(_NONCE, msgspec.msgpack.encode(site_keys), None)
-        # It keeps its own copy, because release 0.3.0 saves a registry without that field.
+        # It keeps its own copy, which a registry without the other admins' keys needs.
         admin = seal_site_keys(operators[ADMIN_NAME], site_keys)
         sealed[ADMIN_NAME] = msgspec.structs.replace(admin, encrypted_site_keys=data)
     return sealed

@@ -12,10 +12,8 @@ import msgspec
 
 from protoblend.commit_log.commands import (
     CommitReceipts,
-    CommitUploads,
     NewReceipt,
     UnchangedReceipt,
-    UploadReference,
 )
 from protoblend.commit_log.receipts import UploadOutcome
 from protoblend.node.state.calls import SiteCall
@@ -168,23 +166,11 @@ class UploadBatcher:
                 return [*zip(stored, outcomes, strict=True), *refused]
         return [(upload, UploadOutcome.ROUND_CLOSED) for upload in batch]
 
-    def _build_command(
-        self, batch: list[PendingUpload], epoch: int
-    ) -> CommitReceipts | CommitUploads:
+    def _build_command(self, batch: list[PendingUpload], epoch: int) -> CommitReceipts:
         receipts = [upload.receipt for upload in batch]
         new = [receipt for receipt in receipts if isinstance(receipt, NewReceipt)]
-        if self._follower.state.feature_level >= CommitReceipts.feature_level:
-            unchanged = [receipt for receipt in receipts if isinstance(receipt, UnchangedReceipt)]
-            return CommitReceipts(round=batch[0].round, epoch=epoch, new=new, unchanged=unchanged)
-        return CommitUploads(
-            round=batch[0].round,
-            epoch=epoch,
-            uploads=[
-                UploadReference(item.site_id, item.sequence, item.digest, item.space_key)
-                for item in new
-            ],
-            token_generations=[receipt.token_generation for receipt in new],
-        )
+        unchanged = [receipt for receipt in receipts if isinstance(receipt, UnchangedReceipt)]
+        return CommitReceipts(round=batch[0].round, epoch=epoch, new=new, unchanged=unchanged)
 
     async def _restore_payloads(
         self, batch: list[PendingUpload], lost: set[PayloadReference]

@@ -68,7 +68,7 @@ class BackupRoutes:
     )
     async def read_records(self, request: web.Request) -> web.Response:
         message = await context.read_message(request, ReadRequest)
-        if self._follower.state.feature_level >= 3 and request.query.get("format_version") != "2":
+        if request.query.get("format_version") != "2":
             raise ProblemError(
                 ErrorCode.INVALID_PARAMETER,
                 "format_version must be 2, because an earlier backup or export would lack the "
@@ -113,8 +113,6 @@ class BackupRoutes:
 
 def _list_new_key_holders(state: ClusterState, caller: str, *, has_own_copy: bool) -> list[str]:
     """Return who can unseal a site key in `caller`'s snapshot, and is not recorded to have it."""
-    if state.feature_level < RecordKeyDisclosure.feature_level:
-        return []
     names, counts = state.get_token_holders(caller), state.disclosed_key_counts
     if not has_own_copy:
         names &= state.get_token_holders(ADMIN_NAME)

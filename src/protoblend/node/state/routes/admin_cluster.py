@@ -7,7 +7,6 @@ from aiohttp import web
 
 from protoblend.aggregation import select_parameters, validate_parameters
 from protoblend.commit_log.commands import (
-    FEATURE_LEVEL_0_3_1,
     PIN_REQUEST_PREFIX,
     UNPIN_REQUEST_PREFIX,
     ChangeSettings,
@@ -80,7 +79,7 @@ class ClusterRoutes:
         def prepare_change(state: ClusterState) -> tuple[ChangeSettings, RoundSettings]:
             settings, fields = _validate_changes(state.settings, changes), dict(changes)
             if "parameters" in changes or settings.parameters != state.settings.parameters:
-                # Below feature level 4, a concurrent request may change the strategy first.
+                # They may lack parameters that `_validate_changes` has dropped.
                 fields |= {"strategy": settings.strategy, "parameters": settings.parameters}
             request_id = prefix + create_request_id()
             return ChangeSettings(changes=fields, request_id=request_id, audit=audit), settings
@@ -96,9 +95,7 @@ class ClusterRoutes:
     )
     async def get_revision(self, request: web.Request) -> web.Response:
         state = await self._follower.synchronize()
-        has_level = state.feature_level >= FEATURE_LEVEL_0_3_1
-        revision = state.change_revisions.current if has_level else None
-        return context.create_response(request, ChangeRevision(revision))
+        return context.create_response(request, ChangeRevision(state.change_revisions.current))
 
     @Operation(
         "GET /v1/admin/versions",

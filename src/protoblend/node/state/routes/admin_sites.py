@@ -12,7 +12,6 @@ from protoblend.commit_log.commands import (
     ChangeSites,
     DeleteSites,
     FinishRotation,
-    RecordKeyDisclosure,
 )
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.http.operations import CLOSED_ROUND_ERRORS, Operation
@@ -67,8 +66,6 @@ class InventoryRoutes:
     )
     async def list_sites(self, request: web.Request) -> web.StreamResponse:
         site_filter = _parse_query(request, SiteFilter)
-        if site_filter.shown_to is not None:
-            self._follower.require_feature_level(RecordKeyDisclosure.feature_level)
         batches = inventory.iterate_sites(await self._follower.synchronize(), site_filter)
         return await context.send_list(request, batches)
 
@@ -109,10 +106,9 @@ class InventoryRoutes:
     )
     async def finish_rotation(self, request: web.Request) -> web.Response:
         rotated_for = _parse_rotated_for(request)
-        if self._follower.state.feature_level >= FinishRotation.feature_level:
-            await self._committer.commit_change(
-                request[context.CHANGE], lambda _: (FinishRotation(rotated_for=rotated_for), None)
-            )
+        await self._committer.commit_change(
+            request[context.CHANGE], lambda _: (FinishRotation(rotated_for=rotated_for), None)
+        )
         return web.Response(status=204)
 
     @Operation(
@@ -171,8 +167,7 @@ class InventoryRoutes:
         for site_id in site_ids:
             validate_identifier("site_id", site_id)
         entry = context.create_audit_entry(request, f"sites {action}", ", ".join(site_ids))
-        is_long = len(entry.detail) > _MAX_UNCOMPRESSED_DETAIL_LENGTH
-        if is_long and self._follower.state.feature_level >= 3:
+        if len(entry.detail) > _MAX_UNCOMPRESSED_DETAIL_LENGTH:
             data = zlib.compress(entry.detail.encode(), level=1)
             return msgspec.structs.replace(entry, detail="", compressed_detail=data)
         return entry

@@ -3,6 +3,9 @@
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.node import NodeConfig
@@ -41,6 +44,9 @@ class StatusReader:
         summaries = []
         for name, address in sorted((voters | addresses).items()):
             heartbeat = heartbeats.get(name)
+            if heartbeat and heartbeat.versions.feature_level < FEATURE_LEVEL_0_3_1:
+                detail = "runs a release before 0.3.1, which this cluster does not support"
+                heartbeat = replace(heartbeat, ready=False, detail=detail)
             if heartbeat is not None or name not in removed_names:
                 summaries.append(
                     NodeSummary(

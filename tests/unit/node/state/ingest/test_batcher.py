@@ -166,9 +166,7 @@ async def test_uploads_wait_for_a_free_batch_and_are_dropped_if_their_client_has
     assert b"abandoned" not in script.results
 
 
-@pytest.mark.parametrize("feature_level", [2, 3])
-async def test_a_revocation_is_committed_before_the_batch(script, feature_level):
-    script.state.feature_level = feature_level
+async def test_a_revocation_is_committed_before_the_batch(script):
     script.add_upload(b"a")
     script.add_upload(b"b")
     await script.finish_write()

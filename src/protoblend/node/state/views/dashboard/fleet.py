@@ -129,8 +129,6 @@ class Fleet:
         if not round_number:
             return []
         await self._runner.wait_until_idle(round_number)
-        if self._follower.state.feature_level < 3:
-            return [await self.measurer.measure_sites(round_number)]
         other_measures, own_measures = await asyncio.gather(
             self._live_nodes.call_all(
                 "measure-blends", round_number, Measures, _NODE_TIMEOUT_SECONDS
