@@ -34,7 +34,8 @@ class Observer:
     def compute_min_error(self):
         """Return the RMS error of the best linear estimate of the best known row.
 
-        Half of the features teach the estimator, and the others test it. A row in one block has the
+        Half of each row's true features teach the estimator, and the others test it.
+        A row in one block has the
         error sqrt(2/3), or 0.82, and one without any upload has 1.
         """
         sums, middle = np.array(self.sums), self.rows.shape[1] // 2

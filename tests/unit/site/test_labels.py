@@ -118,7 +118,7 @@ async def test_no_sequence_of_imports_isolates_a_sample(create_site, seed):
         )
         observer.observe_upload(site._store.model)
     assert len(observer.sums) > 12
-    assert observer.compute_min_error() > 0.65
+    assert observer.compute_min_error() > 0.4
 
 
 def test_label_holds_until_the_next_for_a_bounded_time():

@@ -20,6 +20,10 @@ from protoblend.site.model.samples import SampleStore
 # By exposure: the variance of a sample's noise, relative to that of the rows of its block. With 2,
 # a sample with noise reveals as much as the mean of its block.
 NOISE_VARIANCES = (0.0, 1 / 3, 2.0)
+# The variance of further noise in a later block, with the correlations of the block's rows. An
+# observer can average the other noise over correlated features. This one weighs a block's rows
+# unequally, so a first block has none.
+_CORRELATED_VARIANCE = 1 / 3
 # Multiplied by this, a uniform int16 has a variance of 1.
 _UNIT_SCALE = 3**0.5 / 2**15
 
@@ -76,5 +80,23 @@ def _sum_noise(samples: NDArray[np.void], rows: Floats, secret: bytes) -> Floats
     )
     noise = np.frombuffer(random_bytes, "<i2").reshape(*indices.shape, -1)
     factors = _UNIT_SCALE * weights * np.sqrt(np.take(NOISE_VARIANCES, exposures))
-    block_noise = (factors[..., None] * noise).sum(axis=1) * rows[indices].std(axis=1, ddof=1)
-    return np.asarray(block_noise.sum(axis=0))
+    total = ((factors[..., None] * noise).sum(axis=1) * rows[indices].std(axis=1, ddof=1)).sum(0)
+    if (is_later := (exposures == LATER_BLOCK).any(axis=1)).any():
+        # The low byte of a value is independent of its size.
+        white = (noise[is_later] << 8) * (weights * (exposures == LATER_BLOCK))[is_later, :, None]
+        white = _UNIT_SCALE * np.sqrt(_CORRELATED_VARIANCE) * white.sum(axis=1)
+        total += _correlate_noise(white, rows[indices[is_later]]).sum(axis=0)
+    return np.asarray(total)
+
+
+def _correlate_noise(noise: Floats, blocks: Floats) -> Floats:
+    """Give each row of the white `noise` the covariance of its one of `[block, row, feature]`."""
+    deviations = (blocks - blocks.mean(axis=1, keepdims=True)) / np.sqrt(BLOCK_SIZE - 1)
+    scales = np.linalg.norm(deviations, axis=1)
+    deviations /= np.where(scales > 0, scales, 1)[:, None]
+    # The symmetric square root of the correlation matrix keeps the sign of a sample's noise from
+    # block to block. The deviations sum to 0, so the first variance is 0.
+    variances, weights = np.linalg.eigh(deviations @ deviations.transpose(0, 2, 1))
+    axes = weights.transpose(0, 2, 1)[:, 1:] @ deviations
+    lengths = np.einsum("baf,bf->ba", axes, noise) / np.sqrt(np.maximum(variances[:, 1:], 1e-12))
+    return np.asarray(np.einsum("ba,baf->bf", lengths, axes) * scales)

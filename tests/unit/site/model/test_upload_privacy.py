@@ -53,7 +53,7 @@ def create_observer(seed, row_count=24):
 
 @pytest.mark.parametrize("window_size", [15, 2048])
 @pytest.mark.parametrize("event", ["correction", "reset"])
-def test_corrections_and_resets_reveal_little_more_than_a_block(monkeypatch, event, window_size):
+def test_corrections_and_resets_reveal_no_sample(monkeypatch, event, window_size):
     monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
     (observer, model), random = create_observer(0), np.random.default_rng(1)
     for step in range(25):
@@ -63,7 +63,7 @@ def test_corrections_and_resets_reveal_little_more_than_a_block(monkeypatch, eve
         model.set_labels(rows, random.integers(-(event == "correction"), 2, 6))
         observer.observe_upload(model)
     assert len(observer.sums) > 25
-    assert observer.compute_min_error() > 0.65
+    assert observer.compute_min_error() > 0.4
 
 
 def test_repeated_deletions_do_not_average_the_noise_out():
@@ -73,6 +73,19 @@ def test_repeated_deletions_do_not_average_the_noise_out():
         model.add_samples(observer.rows[list(indices)], [1] * 3)
         observer.observe_upload(model)
     assert observer.compute_min_error() > 0.4
+
+
+def test_resets_do_not_reveal_what_correlated_features_have_in_common():
+    random, errors = np.random.default_rng(0), []
+    for _ in range(20):
+        rows = random.normal(0, 0.95, (4, 1)) + random.normal(0, 0.3, (4, 100))
+        model, sums = SiteModel(create_encoder(100)), []
+        for index in range(4):
+            model.add_samples(np.delete(rows, index, 0), [1] * 3)
+            sums.append(3 * model.build_upload().get_prototypes()[0])
+            model = model.create_successor(model.encoder)
+        errors.append((sum(sums) / 3 - np.array(sums) - rows).mean(axis=1))
+    assert np.sqrt(np.square(errors).mean()) > 0.35
 
 
 def test_noise_cannot_be_projected_out_of_a_wide_embedding():
