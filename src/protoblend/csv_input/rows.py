@@ -155,6 +155,11 @@ class RowReader(Table[Row]):
             return len(header.names) > len(known_names) and not has_prose
         return len(header.names) > 1
 
+    def _may_be_header(self, text: str) -> bool:
+        """A sensor that was installed with a comment such as `# columns: a, b` still prints it."""
+        is_prose = text.startswith("#") and ": " in text and not self.header.is_comment
+        return (self._is_strict or not is_prose) and super()._may_be_header(text)
+
     def _report_missing_header(self) -> None:
         if not self.is_file:
             _logger.warning("waiting for a header that names the column %r", self.options.label)

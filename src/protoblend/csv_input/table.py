@@ -218,6 +218,9 @@ class Table(abc.ABC, Generic[_Row]):
     def _is_first_header(self, header: Header) -> bool:
         return len(header.names) > 1
 
+    def _may_be_header(self, text: str) -> bool:
+        return may_be_header(text, self.header, self._value_indices)
+
     def _report_missing_header(self) -> None:
         """Called once while the header is overdue."""
 
@@ -246,7 +249,7 @@ class Table(abc.ABC, Generic[_Row]):
             if header is not current:
                 self._set_header(header, is_first=False)
             return True
-        if self._value_indices and may_be_header(text, current, self._value_indices):
+        if self._value_indices and self._may_be_header(text):
             pattern = glob.escape(text.strip()[:80]) + "*" * (len(text.strip()) > 80)
             raise AmbiguousInputError(
                 f"line {record.line_number} may be a header with other columns than line "

@@ -29,7 +29,7 @@ _NUMBER = re.compile(
 )
 _UTC_SUFFIX = re.compile(r"(\dZ|UTC|GMT)\b")
 # An hour of the next day: in a time of day by itself, or as `24:00` after a date.
-_LATE_HOUR = re.compile(r"^(2[4-9]|3\d|4[0-7])(?=:\d\d)|(?<=[ T])24(?=:00(:00)?(?![:.\d]))")
+_LATE_HOUR = re.compile(r"^(2[4-9]|3\d|4[0-7])(?=:\d\d|$)|(?<=[ T])24(?=:00(:00)?(?![:.\d]))")
 
 
 class TimeKind(enum.Enum):

@@ -240,3 +240,9 @@ def test_file_and_pipe_give_the_same_rows():
         format_run(["time", "label", "a", "b"]) + "oops\n" + format_run(["b", "a", "label", "time"])
     )
     assert repr(list(RowReader(io.StringIO(text)))) == repr(list(RowReader(PipeInput(text))))
+
+
+def test_site_of_an_earlier_release_is_not_stopped_by_a_list_of_its_columns():
+    text = f"label,a,b\n# columns: b, a, label\n{ROWS}"
+    assert [row.label for row in RowReader(PipeInput(text), is_strict=False)] == [4, 4, 4]
+    assert "may be a header" in read_rows(text)[1]

@@ -30,6 +30,7 @@ MAX_LABEL_COUNT = 65_536
 _MAX_EMPTY_SECONDS, _MAX_OCCUPIED_SECONDS = 7 * 86400, 86400
 # Passages are interval totals if this share of at least three gaps are equal, and of a minute.
 _MIN_REGULAR_SHARE, _MIN_INTERVAL_SECONDS = 0.8, 60
+_MIN_PARALLEL_TIME_COUNT = 4
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -62,8 +63,10 @@ def read_label_file(
                 starts, ends, counts, label_options, options.time_zone
             )
             lines = [lines[index] for index in indices]
-        elif table.time_marks == "end" and ends is not None:
-            starts = np.maximum(starts, ends - max_hold_seconds)
+        else:
+            _refuse_parallel_series(starts, counts.ravel())
+            if table.time_marks == "end" and ends is not None:
+                starts = np.maximum(starts, ends - max_hold_seconds)
         periods = _create_periods(
             lines, starts, ends, counts.ravel(), max_hold_seconds, bool(label_options.in_column)
         )
@@ -126,6 +129,13 @@ def _find_bounds(
     starts, *ends = resolve_repeated_times(times, fold_seconds).T
     for index in np.flatnonzero(find_misplaced_times(starts)):
         raise PeriodError(int(index), f"{format_time(starts[index])} is far from the adjacent rows")
+    steps = np.diff(starts) * np.sign(np.sign(np.diff(starts)).sum())
+    for index in np.flatnonzero(table.has_date_column & (steps > -86400) & (steps < -43200)):
+        raise PeriodError(
+            int(index) + 1,
+            "its time of day may have passed midnight without a new date; write such hours as 24 "
+            "and above, or sort the lines",
+        )
     if table.time_marks == "end":
         return starts - _find_lengths(starts), starts
     return starts, ends[0] if ends else None
@@ -153,6 +163,20 @@ def _find_lengths(ends: NDArray[np.float64]) -> NDArray[np.float64]:
         raise ValueError("one time gives no interval length; add the columns `start` and `end`")
     gaps = np.diff(distinct_ends)
     return np.asarray(np.minimum(np.append(np.inf, gaps), np.median(gaps))[indices])
+
+
+def _refuse_parallel_series(times: NDArray[np.float64], counts: NDArray[np.float64]) -> None:
+    """Lines may share a time, but only several rooms give every time equally many counts."""
+    distinct_times, line_counts = np.unique(times, return_counts=True)
+    if len(distinct_times) < _MIN_PARALLEL_TIME_COUNT or {*line_counts} != {max(2, line_counts[0])}:
+        return
+    order = np.argsort(times, kind="stable").reshape(len(distinct_times), -1)
+    for index in np.flatnonzero(np.ptp(counts[order], axis=1) > 0):
+        raise PeriodError(
+            int(order[index, -1]),
+            f"every time has {line_counts[0]} lines, and their counts differ, as in a file of "
+            "several rooms; select this site's lines with --where",
+        )
 
 
 def _refuse_interval_totals(table: LabelTable, times: NDArray[np.float64]) -> None:

@@ -24,10 +24,10 @@ _END_WORDS = names.create_word_set("end ending until to stop")
 _INTERVAL_WORDS = names.create_word_set("interval period")
 # Beside a time column, these may name a bus's stops.
 _STOP_WORDS = names.create_word_set("stop from to")
-_ENTRY_WORDS = names.create_word_set("in ins entry entries enter entered boardings ingress")
-_EXIT_WORDS = names.create_word_set("out outs exit exits exited leave alightings egress")
+_ENTRY_WORDS = names.create_word_set("in ins entry entries enter entered boardings ons ingress")
+_EXIT_WORDS = names.create_word_set("out outs exit exits exited leave alightings offs egress")
 _PASSAGE_WORDS = _ENTRY_WORDS | _EXIT_WORDS | {"footfall", "passages"}
-_AMOUNT_WORDS = names.create_word_set("count amount people persons passengers pax")
+_AMOUNT_WORDS = names.create_word_set("count amount people persons passengers pax visitors guests")
 _DURATION_WORDS = names.create_word_set("duration length interval minutes seconds")
 _TIME_VALUE = re.compile(r"\d\d?:\d\d(?!:\w\w:)|1\d{9}(\d{3})*(\.\d*)?$|\d+[-/.]\w+[-/.]\d+[ T]")
 _PASSAGE_ADVICE = "for entries and exits, pass --in-column and --out-column"
@@ -129,9 +129,7 @@ class LabelTable(Table[LabelLine]):
                 pool.select_candidate(self._count_indices, "number of people", "--amount-column")
         elif not indices:
             self._count_indices = [index := pool.take_column(self.options.label, "--label-column")]
-            # By itself, `people_in` may be the occupancy.
-            words, is_paired = names.split_name(cells[index]), sum(map(_is_passage_name, cells)) > 1
-            if _is_passage_name(cells[index]) and (is_paired or words[1:] != ["in"]):
+            if _counts_passages(cells[index], cells):
                 raise AmbiguousInputError(
                     f"{cells[index][:40]!r} counts passages, not occupancy; {_PASSAGE_ADVICE}"
                 )
@@ -196,6 +194,7 @@ class LabelTable(Table[LabelLine]):
                 "the header has neither `time` nor `start` and `end`; pass --time-column"
             )
         self.time_name = cells[self._time_columns[0][0]]
+        self.has_date_column = len(self._time_columns[0]) > 1
         self.time_marks = self._find_time_marks()
         self._time_parsers = [
             TimeParser(
@@ -212,7 +211,7 @@ class LabelTable(Table[LabelLine]):
         marks, words = self._label_options.time_marks, set(names.split_name(self.time_name))
         if len(self._time_columns) > 1 or marks:
             return None if len(self._time_columns) > 1 else marks
-        if words & _END_WORDS - _STOP_WORDS:
+        if self._label_options.end_column or words & _END_WORDS - _STOP_WORDS:
             return "end"
         if words & _END_WORDS and _is_bound_name(self.time_name, _END_WORDS):
             raise AmbiguousInputError(
@@ -266,12 +265,12 @@ class LabelTable(Table[LabelLine]):
         try:
             self._sources.check_cell(name, text, may_be_key)
         except AmbiguousInputError as error:
-            if self.has_single_passages and text.isdecimal():
-                option_text = names.format_option("--amount-column", name)
-                raise AmbiguousInputError(
-                    f"{error}, or {option_text} if it counts people"
-                ) from None
-            raise
+            advice = "All doors of one room must count"
+            if not self._passages:
+                advice = f"If it is a direction, the file has no occupancy; {_PASSAGE_ADVICE}"
+            elif self.has_single_passages and text.isdecimal():
+                advice = f"If it counts people, pass {names.format_option('--amount-column', name)}"
+            raise AmbiguousInputError(f"{error}. {advice}") from None
 
 
 def _remove_words(name: str, words: frozenset[str]) -> str:
@@ -287,3 +286,17 @@ def _is_bound_name(name: str, words: frozenset[str]) -> bool:
 def _is_passage_name(name: str) -> bool:
     words = set(names.split_name(name))
     return bool(words & _PASSAGE_WORDS) and words <= _PASSAGE_WORDS | _AMOUNT_WORDS | {"total"}
+
+
+def _counts_passages(name: str, header_cells: list[str]) -> bool:
+    """By itself, `people_in` may be the occupancy. Beside `people_out`, it is not."""
+    words = names.split_name(name)
+    stems = [
+        _remove_words(cell, _PASSAGE_WORDS)
+        for cell in header_cells
+        if _PASSAGE_WORDS.intersection(names.split_name(cell))
+    ]
+    is_paired = (
+        _PASSAGE_WORDS.intersection(words) and stems.count(_remove_words(name, _PASSAGE_WORDS)) > 1
+    )
+    return bool(is_paired) or (_is_passage_name(name) and words[1:] != ["in"])

@@ -72,6 +72,14 @@ def test_spellings_of_one_file_give_the_same_periods(text):
         ),
         (format_lines("stop_time,label", 1, 2), "--time-marks event or --time-marks end"),
         (format_lines("time,direction,label", "in,1"), "--in-column direction=in"),
+        (
+            "date,time,label\n" + "".join(f"2027-01-08,{n % 24}:00,1\n" for n in range(21, 26)),
+            "line 5: its time of day may have passed midnight",
+        ),
+        (
+            "time,label\n" + "".join(f"{START + n // 2 * 60},{n % 2}\n" for n in range(8)),
+            "line 3: every time has 2 lines",
+        ),
         (format_lines("time,duration,label", "60,1"), "how long a label holds"),
         (format_lines("time,label,left", "1,11:30"), "another time"),
     ],
@@ -108,6 +116,13 @@ def test_interval_that_is_stamped_with_its_end_covers_no_absent_line():
     expected = [(0, 300, 1), (300, 600, 2), (600, 900, 3), (1500, 1800, 6)]
     assert list_labels(read_labels(text, time_marks="end")) == expected
     assert list_labels(read_labels(text.replace("time", "until"), {"time": "until"})) == expected
+    assert list_labels(read_labels(text, end_column="time")) == expected
+
+
+def test_hour_24_may_end_a_day():
+    text = "date,hour ending,label\n2027-01-08,23,1\n2027-01-08,24,2\n"
+    labels = read_labels(text, {"time": "hour ending", "time_format": "%H"})
+    assert list_labels(labels) == [(42300, 43200, 1), (45900, 46800, 2)]
 
 
 @pytest.mark.parametrize("end", ["24:00", "00:00", "24:00:00"])
@@ -116,10 +131,10 @@ def test_last_interval_of_a_day_ends_at_midnight(end):
     assert list_labels(labels) == [(45900, 46800, 2)]
 
 
-@pytest.mark.parametrize("name", ["in", "Entries", "boardings", "count_in"])
+@pytest.mark.parametrize("name", ["in", "Entries", "boardings", "count_in", "Shoppers In"])
 def test_entries_are_no_occupancy(name):
     with pytest.raises(ValueError, match="counts passages, not occupancy"):
-        read_labels(format_lines(f"time,{name},out", "1,0"), {"label": name})
+        read_labels(format_lines(f"time,{name},count_out,shoppers_out", "1,0,0"), {"label": name})
 
 
 @pytest.mark.parametrize("step", [1, -1])
