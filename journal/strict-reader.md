@@ -74,5 +74,3 @@ Microseconds of CPU for each line, in three alternating runs on a busy machine. 
 | Rows with an ISO time | 22 to 33 | 12.1 to 12.4 |
 | Rows with a device, a date and a time | 45 to 52 | 21.5 to 21.9 |
 | A label file | 15.9 to 17.9 | 11.7 to 11.9 |
-
-MILLION

@@ -31,6 +31,8 @@ _MAX_EMPTY_SECONDS, _MAX_OCCUPIED_SECONDS = 7 * 86400, 86400
 # Passages are interval totals if this share of at least three gaps are equal, and of a minute.
 _MIN_REGULAR_SHARE, _MIN_INTERVAL_SECONDS = 0.8, 60
 _MIN_PARALLEL_TIME_COUNT = 4
+# The year 5138.
+_MAX_UNIX_SECONDS = 1e11
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -91,10 +93,10 @@ def _read_lines(table: LabelTable) -> list[LabelLine]:
                     f"line {line.line_number}: its time has no offset; pass the zone as "
                     "--time-zone, such as Europe/Paris or UTC"
                 )
-            if time.kind is TimeKind.RELATIVE:
+            if time.kind is TimeKind.RELATIVE or not 0 < time.seconds < _MAX_UNIX_SECONDS:
                 raise ValueError(
-                    f"line {line.line_number}: its time, {time.seconds:g}, is no Unix time and has "
-                    "no date; pass --time-format, or --time-column for another column"
+                    f"line {line.line_number}: its time, {time.seconds:g}, is no Unix time after "
+                    "2001; pass --time-format, or --time-column for another column"
                 )
         lines.append(line)
     if not lines:

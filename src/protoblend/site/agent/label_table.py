@@ -233,7 +233,7 @@ class LabelTable(Table[LabelLine]):
         counts, error = [], ""
         for index in self._count_indices:
             counts.append(count := parse_number(text := cells[index], self.has_decimal_comma))
-            if math.isnan(count) and (text.lstrip().startswith("#") or not is_missing(text)):
+            if not math.isfinite(count) and (text.lstrip().startswith("#") or not is_missing(text)):
                 error = format_cell(self.header.names[index], text)
         if self._has_directions:
             texts = [normalize_text(cells[index]).casefold() for index in self._direction_indices]
