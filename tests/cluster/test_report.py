@@ -151,3 +151,20 @@ async def test_summaries_survive_a_lost_disk_and_a_restore(local, api, tmp_path)
         bus_period = next(c for c in report["cohorts"] if c["room_type"] == "bus")["history"][-1]
         assert (bus_period["enrolled_site_count"], bus_period["participation"]) == (4, 0)
         assert report["labelling_visits"] == other_visits
+
+
+async def test_the_summary_and_the_list_agree_on_the_unreliable_sites_after_a_revocation(
+    start_cluster,
+):
+    api = ApiClient(start_cluster(1).cluster)
+    api.change_sites(site_ids := [f"site-{index}" for index in range(25)])
+    for index, site_id in enumerate(site_ids):
+        body = create_upload_body(tags={"protoblend.error": str(3 + index / 10)})
+        assert api.put_upload(site_id, 1, 0, body).status == 201
+    api.close_round()
+    await wait_until(lambda: get_report(api)["unreliable_site_count"] == 25)
+    # The report lists only the 20 sites with the highest errors.
+    api.change_sites(site_ids[:2], "revoke")
+    assert any("unreliable at 23 of" in line for line in get_report(api)["summary"])
+    path = "/v1/admin/dashboard/sites/unreliable"
+    await wait_until(lambda: api.call_admin("GET", path)["total_count"] == 23)
