@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.blends import PEERS_ONLY_TAG, Blend
 from protoblend.protocol.limits import MAX_TAG_COUNT
+from protoblend.protocol.score_updates import keep_published_scores
 from protoblend.protocol.uploads import (
     GAIN_TAG,
     MODE_TAG,
@@ -106,6 +107,7 @@ class SiteModel:
         self._counting_fit: Fit | None = None
         self._latest_fit: Fit | None = None
         self._scoring: Scoring | None = None
+        self._last_upload: Upload | None = None
         self.mode, self.capacity = mode, capacity
 
     @property
@@ -304,8 +306,8 @@ class SiteModel:
             unlabelled_mean=mean.embedding if mean else None,
             unlabelled_count=mean.row_count if mean else None,
         )
-        self._state = state
-        return upload
+        self._state, self._last_upload = state, keep_published_scores(upload, self._last_upload)
+        return self._last_upload
 
     def apply_blend(self, blend: Blend) -> None:
         """Learn from `blend`. One of another space is ignored, and repeating one has no effect."""

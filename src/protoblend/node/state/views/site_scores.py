@@ -6,19 +6,26 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.scores import NO_BLEND, SCORED_LEVELS, compute_label_level, parse_scores
 from protoblend.protocol.uploads import MODE_TAG, SCORES_TAG, Upload
 
 _SHAPE = (len(SCORED_LEVELS),)
 # `errors` and `gains` are NaN unless the site has scored itself. See protocol/scores.py.
 SCORES = np.dtype(
-    [("source", "u1"), ("level", "u1"), ("errors", "<f2", _SHAPE), ("gains", "<f2", _SHAPE)]
+    [
+        ("source", "u1"),
+        ("level", "u1"),
+        ("is_site_model", "?"),
+        ("errors", "<f2", _SHAPE),
+        ("gains", "<f2", _SHAPE),
+    ]
 )
 _NO_VALUES = (math.nan,) * len(SCORED_LEVELS)
 # Up to release 0.3.1, a site with fewer samples and classes tested itself on adjacent rows.
-_MIN_RELEASED_SAMPLE_COUNT, _MIN_RELEASED_CLASS_COUNT = 150, 6
+_MIN_RELEASED_SAMPLE_COUNT, _MIN_RELEASED_CLASS_COUNT = 100, 6
 
-ScoresRecord = tuple[int, int, tuple[float, ...], tuple[float, ...]]
+ScoresRecord = tuple[int, int, bool, tuple[float, ...], tuple[float, ...]]
 
 
 class GainSource(enum.IntEnum):
@@ -45,17 +52,23 @@ def read_scores(upload: Upload, has_gain: bool) -> ScoresRecord:
     scores = parse_scores(text) if text else None
     if text == NO_BLEND or mode == "fallback":
         source = GainSource.NO_BLEND
-    elif has_gain and (scores or mode is None or _has_many_samples(upload)):
+    elif has_gain:
         source = GainSource.OWN_GAIN
     else:
         source = GainSource.UNKNOWN if mode is None else GainSource.LABEL_LEVEL
-    if scores is None:
-        return source, compute_label_level(upload.classes), _NO_VALUES, _NO_VALUES
-    return source, scores.level, scores.errors or _NO_VALUES, scores.gains or _NO_VALUES
+    level, errors, gains = scores or (compute_label_level(upload.classes), (), ())
+    return source, level, _is_site_model(upload), errors or _NO_VALUES, gains or _NO_VALUES
 
 
-def _has_many_samples(upload: Upload) -> bool:
+def has_adjacent_test_rows(upload: Upload) -> bool:
+    """Return whether the upload is from an earlier release whose error and gain may be far off."""
     return (
-        len(upload.classes) >= _MIN_RELEASED_CLASS_COUNT
-        or sum(upload.sample_counts) >= _MIN_RELEASED_SAMPLE_COUNT
+        SCORES_TAG not in upload.tags
+        and _is_site_model(upload)
+        and len(upload.classes) < _MIN_RELEASED_CLASS_COUNT
+        and sum(upload.sample_counts) < _MIN_RELEASED_SAMPLE_COUNT
     )
+
+
+def _is_site_model(upload: Upload) -> bool:
+    return MODE_TAG in upload.tags and PEERS_ONLY_TAG in upload.tags

@@ -1,4 +1,4 @@
-"""Reduces uploads to the 42 bytes that the report and the dashboard need of each.
+"""Reduces uploads to the 43 bytes that the report and the dashboard need of each.
 
 A node holds the uploads of its own shards in memory, so the nodes share a large request.
 """
@@ -14,7 +14,12 @@ from numpy.typing import NDArray
 from protoblend.node.state.rounds.index import ReceiptIndex, Rows
 from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.views.live_nodes import LiveNodes
-from protoblend.node.state.views.site_scores import SCORES, create_unknown_scores, read_scores
+from protoblend.node.state.views.site_scores import (
+    SCORES,
+    create_unknown_scores,
+    has_adjacent_test_rows,
+    read_scores,
+)
 from protoblend.node.state.views.site_tags import get_cohort, parse_error, parse_gain
 from protoblend.protocol.uploads import MODE_TAG, STATUS_TAG, Upload
 
@@ -64,7 +69,10 @@ def summarize_uploads(rows: Rows, uploads: Iterable[Upload]) -> Summaries:
         code = codes.setdefault(profile, len(codes))
         # One class calibrates no site. Release 0.2.0 sends no status, and a fault replaces it.
         gain = math.nan if len(upload.classes) == 1 and status != "ok" else parse_gain(tags)
-        records.append((code, class_mask, gain, parse_error(tags)))
+        error = parse_error(tags)
+        if has_adjacent_test_rows(upload):
+            gain = error = math.nan
+        records.append((code, class_mask, gain, error))
         scores.append(read_scores(upload, has_gain=not math.isnan(gain)))
     summaries = _pack_summaries(rows, records, list(map(Profile._make, codes)))
     summaries.scores = np.array(scores, SCORES).tobytes()

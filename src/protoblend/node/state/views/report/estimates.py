@@ -100,9 +100,9 @@ class GainEstimator:
         )
 
     def sum_own_bias_margins(self) -> Floats:
-        """By group, for the mean of the gains that the sites with scores have measured."""
+        """By group, for the mean of the gains that site models have measured."""
         gains, errors = self._table.summaries["gain"], self._table.summaries["error"]
-        is_selected = self._is_known & _has_scores(self._table.scores) & ~np.isnan(gains)
+        is_selected = self._is_known & self._table.scores["is_site_model"] & ~np.isnan(gains)
         return self._groups.sum_values(is_selected, _compute_bias(errors, gains, _OWN_BIAS_SHARES))
 
     def sum_changes(self, scores: NDArray[np.void], own_gains: Floats) -> ChangeSums:

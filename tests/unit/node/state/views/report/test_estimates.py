@@ -10,6 +10,7 @@ from protoblend.commit_log.outcomes import Shortlists
 from protoblend.node.state.views.absent_sites import AbsentSites, collect_absent_sites
 from protoblend.node.state.views.report.recorder import summarize_round
 from protoblend.node.state.views.site_scores import GainSource
+from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.scores import LabelScores, format_scores
 from tests.support.site_tables import create_site_upload, create_table
 from tests.unit.node.state.views.report.test_changing_fleet import find_cohort, run_rounds
@@ -62,10 +63,23 @@ async def test_sites_of_release_0_3_1_count_by_their_classes_or_by_a_gain_from_m
         "short-visit": create_site_upload("bus", (3, 7), mode="sharing", gain=0, status="ok"),
         "labelled": create_site_upload("bus", range(9), mode="sharing", gain=0.4, status="ok"),
     }
+    for upload in released.values():
+        upload.tags[PEERS_ONLY_TAG] = "true"
     report = await run_rounds([create_scorers("bus", (3, 2, 1, 0.5)) | released])
     gains = {group.labels: (group.site_count, group.gain) for group in report.label_groups}
     assert gains == {"none": (1, 3), "few": (1, 1), "many": (5, 0)}
-    assert report.fleet.measured_site_count == 6
+    assert report.fleet.measured_site_count == 5
+
+
+async def test_short_visits_of_release_0_3_1_give_no_error_and_a_small_loss_is_no_verdict():
+    def create_upload(classes, **status):
+        upload = create_site_upload("bus", classes, mode="sharing", status="ok", **status)
+        return msgspec.structs.replace(upload, tags=upload.tags | {PEERS_ONLY_TAG: "true"})
+
+    uploads = {f"labelled-{n}": create_upload(range(9), gain=-0.02, error=0.5) for n in range(8)}
+    uploads |= {f"visited-{n}": create_upload((3, 7), gain=-0.3, error=0) for n in range(4)}
+    fleet = (await run_rounds([uploads])).fleet
+    assert (fleet.gain, fleet.error, fleet.verdict) == (-0.02, 0.5, "unclear")
 
 
 async def test_without_three_scorers_the_verdict_says_which_sites_it_leaves_out():
