@@ -2,21 +2,19 @@
 
 import asyncio
 import contextlib
-import json
 import shutil
 import time
-import zlib
 
 import pytest
 
 from protoblend.commit_log.commands import ConfirmRound, encode_command
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.interface import CompactedError
-from protoblend.membership.etcd.database import open_database
 from protoblend.protocol.errors import UnavailableError
 from tests.support.api_client import ApiClient
 from tests.support.cluster import wait_until
 from tests.support.deltas import put_whole
+from tests.support.faults import disks
 from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import (
     assert_receipts_exist,
@@ -27,6 +25,7 @@ from tests.support.operations import (
 from tests.support.promises import BrokenPromiseError, check_promise
 
 OBSERVATION_SECONDS = 15.0
+UPLOAD = {"space": "test", "classes": [0], "sample_counts": [30], "prototypes": [[0.0, 1.0]]}
 
 
 def check_receipt(config, token, receipt, node_name=None):
@@ -73,59 +72,81 @@ async def test_upload_survives_the_rollback_of_one_device(create_cluster):
     check_receipt(config, tokens["bus"], receipt, "node2")
 
 
-def has_applied_upload(member_directory, digest):
-    with open_database(member_directory) as database:
-        return any(digest in value for _, value in database.iterate_items(b"key"))
-
-
-async def isolate_third_member(cluster):
-    """node3 still stores payloads, but only node1 and node2 get commits."""
-    etcd_ports, holders = ["etcd_client_port", "etcd_peer_port"], ["node1", "node2"]
-    cluster.network.block_connections(["node3"], holders, etcd_ports)
-    cluster.network.block_connections(holders, ["node3"], etcd_ports)
-    await cluster.require_refusal("node3", 1)
-    await cluster.wait_until_ready(*holders)
-
-
-def read_progress(member_directory):
-    return json.loads((member_directory / "progress").read_bytes().partition(b" ")[2])
-
-
 @pytest.mark.parametrize("damage", ["tail", "entry", "unapplied-tail"])
 async def test_upload_survives_damage_to_the_end_of_one_write_ahead_log(create_cluster, damage):
     cluster = await create_cluster(has_proxies=True)
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
-    await isolate_third_member(cluster)
+    cluster.network.partition_nodes(["node3"], ["node1", "node2"])
+    await cluster.require_refusal("node3", 1)
+    await cluster.wait_until_ready("node1", "node2")
     directory = cluster.get_data_directory("node2") / "etcd/member"
     copy = await cluster.copy_data_directory("node2")
     (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
     digest = bytes.fromhex(receipt["digest"])
     if damage != "unapplied-tail":
-        await wait_until(lambda: has_applied_upload(directory, digest))
+        await wait_until(lambda: digest in (directory / "snap/db").read_bytes())
     await cluster.kill_nodes(*cluster.names)
     if damage == "unapplied-tail":
         # As if the member had been killed before its next write to the database.
         shutil.copyfile(copy / "etcd/member/snap/db", directory / "snap/db")
-    else:
-        # The database alone must show the damage, as on a disk of release 0.3.0.
-        (directory / "wal-head").unlink()
     # As if the node had been killed before it extended its checksum of the log.
-    position = read_progress(copy / "etcd/member")["wal_position"]
-    body = json.dumps(read_progress(directory) | {"wal_position": position}).encode()
-    (directory / "progress").write_bytes(b"%08x %s" % (zlib.crc32(body), body))
+    position = disks.forget_wal_position(cluster.get_data_directory("node2"), copy)
     with (directory / "wal" / position["file_name"]).open("r+b") as file:
         file.seek(file.read().index(digest) if damage == "entry" else position["offset"])
         file.write(bytes(len(digest) if damage == "entry" else 1 << 20))
     cluster.network.heal_links()
-    await restart_without_node1(cluster)
-    check_receipt(config, tokens["bus"], receipt, "node2")
+    cluster.start_nodes("node2", "node3")
+    # A member that etcd refuses to start, or whose database differs, needs node1 to be replaced.
+    deadline = time.monotonic() + (180 if damage == "unapplied-tail" else OBSERVATION_SECONDS)
+    while time.monotonic() < deadline and not cluster.local.is_ready("node3"):
+        await asyncio.sleep(0.2)
+    if damage == "unapplied-tail" or cluster.local.is_ready("node3"):
+        check_receipt(config, tokens["bus"], receipt, "node3")
+    cluster.start_nodes("node1")
+    await cluster.wait_until_ready()
+    receipts = [receipt, *await asyncio.to_thread(send_uploads, config, tokens, 2)]
+    for name in cluster.names:
+        assert_receipts_exist(config, tokens, receipts, name)
 
 
-async def test_no_receipt_rests_on_a_member_whose_node_has_not_witnessed_it(create_cluster):
+async def test_two_leaders_of_one_term_lose_no_receipt(create_cluster):
+    """Damage erases a member's vote, so it elects another leader in the same term."""
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    old_leader, damaged, paused = await cluster.choose_nodes("leader", 3)
+    copy = await cluster.copy_data_directory(damaged)
+    await cluster.kill_nodes(old_leader)
+
+    def send_upload(sequence, name):
+        request = "PUT", f"/v1/sites/bus/rounds/1/uploads/{sequence}", UPLOAD, name
+        status, receipt = call_until_answered(config, tokens["bus"], *request)
+        assert status in (200, 201)
+        return receipt
+
+    receipts = [send_upload(1, paused)]
+    async with cluster.pause_nodes(paused):
+        await cluster.kill_nodes(damaged)
+        disks.roll_back_etcd(cluster.get_data_directory(damaged), copy)
+        cluster.start_nodes(damaged, old_leader)
+        await cluster.wait_until_ready(damaged, old_leader)
+        receipts.append(send_upload(2, old_leader))
+    for name in cluster.names:
+        for receipt in receipts:
+            check_receipt(config, tokens["bus"], receipt, name)
+    await cluster.wait_until_ready()
+    receipts += await asyncio.to_thread(send_uploads, config, tokens, 3)
+    for name in cluster.names:
+        assert_receipts_exist(config, tokens, receipts, name)
+
+
+async def test_no_receipt_rests_on_etcds_commit_alone(create_cluster):
     cluster = await create_cluster(has_proxies=True)
     api, url = ApiClient(cluster.local.cluster), cluster.local.cluster.get_node("node1").url
+    # node3 still stores payloads, but no longer votes for entries.
+    cluster.injectors["node3"].set_faults(record_error="EIO")
     api.change_sites(["bus"])
-    await isolate_third_member(cluster)
+    while not cluster.injectors["node3"].was_triggered("record_error"):
+        await append_maintenance_entries(cluster, "node1")
     upload, path = cluster.create_upload(), "/v1/sites/bus/rounds/1/uploads/1"
 
     def get_lookup_status():
@@ -150,7 +171,8 @@ async def append_maintenance_entries(cluster, name, min_index=0):
                 page = await log.append(entry, (await log.get_checkpoint()).log_index)
                 return page.head_index > min_index and page.head_index
 
-        return await wait_until(try_append, interval_seconds=0.01), log.continuity.term
+        index = await wait_until(try_append, interval_seconds=0.01)
+        return index, (await etcd.call("maintenance/status", {}, dict))["raftTerm"]
 
 
 def call_as_admin(cluster, method, path, name):
@@ -181,7 +203,7 @@ async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluste
     copy, last_index = await apply_entries_without_node1(cluster)
     async with cluster.pause_nodes("node3"):
         await cluster.kill_nodes("node2")
-        # Damage to entries that no witness has recorded leaves no more trace than this.
+        # The commit record is rolled back too, so node3 must discard its state.
         await cluster.damage_disk("node2", "device-rollback", copy)
         cluster.start_nodes("node2", "node1")
         await cluster.wait_until_ready("node2", "node1")
@@ -214,11 +236,6 @@ async def append_raft_entries(cluster, entry_count, size_bytes):
 
 
 @pytest.mark.fault_matrix
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="diverged_member_waits_for_snapshot: a purged log file cannot prove the divergence",
-)
 async def test_a_diverged_member_rejoins_after_the_others_have_purged_their_logs(create_cluster):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
@@ -234,11 +251,5 @@ async def test_a_diverged_member_rejoins_after_the_others_have_purged_their_logs
     pattern = f"node[12]/data/etcd/member/wal/{0:016x}-*.wal"
     await wait_until(lambda: not any(cluster.local.directory.glob(pattern)))
     cluster.start_nodes("node3")
-    await asyncio.sleep(60)
-    was_ready = cluster.local.is_ready("node3")
-    # After its next snapshot, the leader lacks the entries too, and sends that snapshot.
-    await append_raft_entries(cluster, 5000, 10)
-    await cluster.wait_until_ready()
+    await wait_until(lambda: cluster.local.is_ready("node3"), 60)
     assert_receipts_exist(config, tokens, receipts, "node3")
-    with check_promise():
-        assert was_ready

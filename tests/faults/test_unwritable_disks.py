@@ -5,6 +5,7 @@ import contextlib
 import os
 import resource
 import signal
+import socket
 
 import pytest
 
@@ -13,7 +14,6 @@ from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import wait_until
 from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import call_node, call_until_answered, run_round, send_uploads
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @contextlib.asynccontextmanager
@@ -32,6 +32,11 @@ async def stall_disks(cluster, *names):
         await cluster.injectors[name].inject_faults(fsync_stall=True)
     async with cluster.pause_nodes(*names, node=False):
         yield
+
+
+def is_listening(node):
+    with socket.socket() as connection:
+        return connection.connect_ex((node.host, node.port)) == 0
 
 
 async def wait_until_node3_hears_every_node(cluster):
@@ -83,18 +88,21 @@ async def test_close_and_revocation_hold_on_a_node_that_missed_them_before_a_sta
             await cluster.kill_nodes(*stalled_names)
             cluster.start_nodes(*stalled_names)
         cluster.network.heal_links()
+        path = "/v1/sites/bus/blend"
         if is_restarted:
-            await wait_until_node3_hears_every_node(cluster)
-            assert [get_blend(site_id, "node3")[0] for site_id in tokens] == [503, 503]
+            request = tokens["revoked"], "GET", "/v1/sites/revoked/blend", None, "node3"
+            assert call_until_answered(config, *request)[0] == 401
+            # Round 2's manifest may be only on the stalled disks, which a new process must flush.
+            status, blend = get_blend("bus", "node3")
+            assert status == 503 or blend["round"] == 2
         else:
             for name in reversed(cluster.names):
-                path = "/v1/sites/bus/blend"
                 status, blend = call_until_answered(config, tokens["bus"], "GET", path, None, name)
                 assert (status, blend.get("round")) == (200, 2)
                 assert get_blend("revoked", name)[0] == 401
 
 
-async def test_a_revocation_waits_for_its_witnesses_while_blends_are_served(create_cluster):
+async def test_a_revocation_waits_for_a_majority_of_records_while_blends_are_served(create_cluster):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "revoked"])
     await asyncio.to_thread(run_round, config, tokens)
@@ -115,11 +123,6 @@ async def test_a_revocation_waits_for_its_witnesses_while_blends_are_served(crea
     assert list_blend_statuses("revoked") == [401] * 3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="restart_during_stall_stops_blends: a restarted node has forgotten what was published",
-)
 async def test_last_blend_is_served_after_a_restart_of_the_stalled_majority(create_cluster):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
@@ -128,17 +131,30 @@ async def test_last_blend_is_served_after_a_restart_of_the_stalled_majority(crea
         await cluster.kill_nodes("node1", "node2")
         cluster.start_nodes("node1", "node2")
         await wait_until_node3_hears_every_node(cluster)
-        status, _ = call_node(config, tokens["bus"], "GET", "/v1/sites/bus/blend", None, "node3")
-    assert status in (200, 503)
-    with check_promise():
-        assert status == 200
+        request = tokens["bus"], "GET", "/v1/sites/bus/blend", None, "node3"
+        assert call_until_answered(config, *request)[0] == 200
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="stopped_member_refuses_sites: beside a healthy majority, a node needs its own member",
-)
+async def test_last_blend_is_served_after_each_restart_on_disks_that_take_no_write(create_cluster):
+    """No etcd member starts then, as when another program takes every block that is freed."""
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await asyncio.to_thread(run_round, config, tokens)
+    for name in cluster.names:
+        await cluster.wait_for_replica(name)
+    for _ in range(2):
+        await cluster.kill_nodes(*cluster.names)
+        for injector in cluster.injectors.values():
+            injector.set_faults(write_error="ENOSPC", free_disk_bytes=0)
+        cluster.start_nodes(*cluster.names)
+        await wait_until(lambda: all(map(is_listening, config.aggregators)))
+        for name in cluster.names:
+            request = tokens["bus"], "GET", "/v1/sites/bus/blend", None, name
+            status, blend = call_until_answered(config, *request)
+            assert (status, blend.get("round")) == (200, 1)
+            assert cluster.count_log_lines(name, "cannot start etcd")
+
+
 async def test_a_node_whose_member_cannot_write_still_serves_blends(create_cluster):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
@@ -152,9 +168,7 @@ async def test_a_node_whose_member_cannot_write_still_serves_blends(create_clust
         await wait_until(lambda: not cluster.local.is_ready("node3"))
         assert call_until_answered(*request, "node1")[0] == 200
         statuses = [call_node(*request, "node3")[0] for _ in range(3)]
-    assert set(statuses) <= {200, 503}
-    with check_promise():
-        assert statuses == [200] * 3
+    assert statuses == [200] * 3
 
 
 async def test_etcd_has_reserved_blocks_and_restarts_with_the_reserve_file(create_cluster):

@@ -178,6 +178,13 @@ class EtcdClient:
 
         return await call_hedged(get_version, self._get_urls(), self._get_hedge_delay())
 
+    async def is_reachable(self, url: str) -> bool:
+        """Return whether a member answers promptly at `url`, which may be that of its peer port."""
+        with contextlib.suppress(UnavailableError):
+            await self._send_request(f"{url}/version", None, _Versions, _MAX_HEDGE_DELAY_SECONDS)
+            return True
+        return False
+
     async def call_member(
         self,
         url: str,

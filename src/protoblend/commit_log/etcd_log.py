@@ -1,4 +1,4 @@
-"""The commit log in etcd.
+"""The order of the commit log, which etcd proposes to the commit record.
 
 An entry's index is its etcd revision, and compaction is the only deletion. Each writer overwrites
 a few keys in turn, so one range over all keys usually returns every new entry, and an append and
@@ -11,17 +11,13 @@ highest revision that a majority reads is current. See journal/stale-reads.md.
 """
 
 import contextlib
-import copy
 import itertools
-import os
 import struct
 import zlib
 from collections.abc import Callable, Iterable, Iterator
-from typing import NamedTuple
 
 import msgspec
 
-from protoblend.commit_log.continuity import Continuity, Header, KeyValue
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.interface import (
     Checkpoint,
@@ -42,29 +38,17 @@ _MIN_PAGE_LENGTH, _INITIAL_PAGE_LENGTH, _MAX_PAGE_LENGTH = 4, 128, 1024
 # Big-endian, so that etcd's byte comparison orders checkpoints by index.
 _CHECKPOINT_INDEX = struct.Struct(">Q")
 _CHECKSUM_SIZE_BYTES = 4
-_FILLER_SIZE_BYTES = 8
 
 
-class RaftPosition(NamedTuple):
-    term: int
-    raft_index: int
-
-    def covers(self, committed: "RaftPosition") -> bool:
-        """Return whether a Raft log that ends here has every entry up to `committed`."""
-        return self.term >= committed.term and self.raft_index >= committed.raft_index
+class KeyValue(msgspec.Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes
 
 
-class CommitPosition(NamedTuple):
-    """A Raft log that covers `raft_position` holds the committed entries up to `log_index`."""
-
-    log_index: int
-    raft_position: RaftPosition
-
-
-class _Status(msgspec.Struct, rename="camel"):
-    header: Header
-    raft_term: int
-    raft_index: int
+class Header(msgspec.Struct):
+    member_id: int
+    revision: int
 
 
 class _Range(msgspec.Struct):
@@ -105,7 +89,7 @@ def _verify_items(items: Iterable[KeyValue]) -> None:
             raise UnavailableError(f"etcd revision {item.mod_revision} fails its checksum")
 
 
-def _get_key_prefix(cluster_id: str) -> bytes:
+def get_key_prefix(cluster_id: str) -> bytes:
     return f"protoblend/1/{cluster_id}/".encode()
 
 
@@ -114,7 +98,7 @@ def decode_entry(cluster_id: str, key: bytes, value: bytes) -> bytes | None:
     data = value[:-_CHECKSUM_SIZE_BYTES]
     if not has_valid_checksum(key, value):
         raise ValueError("an etcd item fails its checksum")
-    return data if key.startswith(_get_key_prefix(cluster_id) + b"entries/") else None
+    return data if key.startswith(get_key_prefix(cluster_id) + b"entries/") else None
 
 
 def _verify_member(header: Header, checkpoint_range: _Range, after_index: int) -> None:
@@ -135,9 +119,8 @@ class EtcdLog:
         writer_name: str,
         count_voters: Callable[[], int],
     ) -> None:
-        self.continuity = Continuity(client, _verify_items)
         self._client = client
-        prefix = _get_key_prefix(cluster_id)
+        prefix = get_key_prefix(cluster_id)
         self._count_voters = count_voters
         self._writer_prefix = prefix + f"entries/{writer_name}/".encode()
         self._append_numbers = itertools.count()
@@ -150,12 +133,6 @@ class EtcdLog:
         # For each call in flight, the items that any call has received since it began.
         self._items_by_call: dict[object, dict[int, KeyValue]] = {}
         self._page_length = _INITIAL_PAGE_LENGTH
-
-    def create_reader(self) -> "EtcdLog":
-        """Return the same log, without the record of what this one has read."""
-        reader = copy.copy(self)
-        reader.continuity, reader._items_by_call = Continuity(self._client, _verify_items), {}
-        return reader
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
         """A transaction with a put goes through Raft, so one member's answer is current."""
@@ -170,10 +147,7 @@ class EtcdLog:
         request = {"success": [_create_put(key, entry), tail, count]}
         with self._collect_items() as items:
             result = await self._client.call("kv/txn", request, _Transaction, validate)
-            received, term = result.get_items(), result.header.raft_term
-            if not await self.continuity.accept_items(term, received.values(), after_index):
-                return await self.read_linearizable(after_index)
-            self._share_items(received)
+            self._share_items(result.get_items())
         return await self._complete_page(after_index, items, result.header.revision)
 
     async def read(self, after_index: int) -> LogPage:
@@ -181,20 +155,6 @@ class EtcdLog:
 
     async def read_linearizable(self, after_index: int) -> LogPage:
         return await self._read_page(after_index, self._get_quorum_size())
-
-    async def get_commit_position(self, index: int) -> CommitPosition:
-        """Return a committed position that is no lower than that of the entry at `index`."""
-
-        def validate(status: _Status) -> None:
-            if status.header.revision < index:
-                raise UnavailableError(f"an etcd member has not applied revision {index}")
-            self.continuity.require_current_term(status.raft_term)
-
-        status = await self._client.call("maintenance/status", {}, _Status, validate)
-        await self.continuity.verify_term(status.raft_term)
-        return CommitPosition(
-            status.header.revision, RaftPosition(status.raft_term, status.raft_index)
-        )
 
     async def list_writers(self) -> set[str]:
         """Compaction keeps the newest value of each key, so a writer's keys are permanent."""
@@ -208,7 +168,7 @@ class EtcdLog:
         keys = (item.key for result in results for item in result.kvs)
         return {key.split(b"/")[-2].decode() for key in keys if key.startswith(self._entry_prefix)}
 
-    async def get_checkpoint(self) -> Checkpoint | None:
+    async def get_checkpoint(self, *, is_linearizable: bool = True) -> Checkpoint | None:
         def validate(result: _Range) -> None:
             # The checkpoint is the first key that a cluster writes, and the first in byte order.
             if result.count and [item.key for item in result.kvs] != [self._checkpoint_key]:
@@ -216,8 +176,9 @@ class EtcdLog:
             _verify_items(result.kvs)
 
         request = {**self._key_range, "limit": 1}
+        member_count = self._get_quorum_size() if is_linearizable else 1
         results = await self._client.call_members(
-            self._get_quorum_size(), "kv/range", request, _Range, validate
+            member_count, "kv/range", request, _Range, validate
         )
         value = max((item.value for result in results for item in result.kvs), default=None)
         if value is None:
@@ -252,16 +213,12 @@ class EtcdLog:
 
     async def _read_page(self, after_index: int, member_count: int) -> LogPage:
         """Not a transaction, which etcd before 3.4.20 and 3.5.7 refuses above its quota."""
-        has_old_member = False
+        revisions = []
 
         def validate(result: _RangeResponse) -> None:
-            nonlocal has_old_member
-            term = result.header.raft_term
-            has_old_member |= term < self.continuity.term
-            # A healthy member lacks an undone `after_index`, for which `accept_items` must raise.
-            is_suspect = term > self.continuity.term or after_index <= self.continuity.suspect_index
-            _verify_member(result.header, result, 0 if is_suspect else after_index)
-            self.continuity.require_current_term(term)
+            if result.count:
+                revisions.append(result.header.revision)
+            _verify_member(result.header, result, after_index)
             _verify_items(result.kvs)
 
         request = self._create_range(min_mod_revision=after_index + 1)
@@ -271,18 +228,11 @@ class EtcdLog:
                     member_count, "kv/range", request, _RangeResponse, validate
                 )
             except UnavailableError:
-                if has_old_member:
-                    # After a snapshot, a member reports its old term until its next entry.
+                # etcd has lost revisions that the reader has. New entries must follow those.
+                for _ in range(max(revisions, default=after_index), after_index):
                     await self.write_filler()
                 raise
             newest = max(results, key=lambda result: result.header.revision)
-            await self.continuity.verify_term(max(result.header.raft_term for result in results))
-            if not await self.continuity.accept_items(
-                newest.header.raft_term, newest.kvs, after_index
-            ):
-                return await self._read_page(after_index, member_count)
-            for result in results:
-                _verify_member(result.header, result, after_index)
             self._share_items({item.mod_revision: item for item in newest.kvs})
         return await self._complete_page(after_index, items, newest.header.revision)
 
@@ -377,8 +327,7 @@ class EtcdLog:
         return result.get_items()
 
     def _create_filler(self) -> dict[str, object]:
-        """The value is random, so that `Continuity` can tell it from an undone filler."""
-        return _create_put(self._filler_key, os.urandom(_FILLER_SIZE_BYTES))
+        return _create_put(self._filler_key, b"")
 
     def _get_quorum_size(self) -> int:
         return get_majority_size(self._count_voters())

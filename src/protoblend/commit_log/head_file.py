@@ -1,8 +1,8 @@
 """Numbers that say how far a log must reach, format version 1. Blocking.
 
-SQLite and etcd take a damaged frame of their write-ahead logs for a torn write, and silently drop
-every transaction from there on. Only a record outside their files shows that. The file holds two
-copies in separate blocks, and each copy has one slot for each number.
+A damaged frame at the end of a log looks like a torn write, which is silently dropped. Only a
+number outside the log tells them apart. The file holds two copies in separate blocks, and each copy
+has one slot for each number.
 """
 
 import contextlib
@@ -42,7 +42,7 @@ def create_head_file(path: Path, *indexes: int) -> None:
     write_file(path, _encode_file(indexes))
 
 
-def write_head_file(path: Path, *indexes: int) -> None:
+def write_head_file(path: Path, *indexes: int, is_durable: bool = True) -> None:
     """Overwrite the file in place, which needs one flush and no free space."""
     try:
         descriptor = os.open(path, os.O_WRONLY)
@@ -58,7 +58,8 @@ def write_head_file(path: Path, *indexes: int) -> None:
             raise
         create_head_file(path, *indexes)
     else:
-        os.fdatasync(descriptor)
+        if is_durable:
+            os.fdatasync(descriptor)
     finally:
         os.close(descriptor)
 

@@ -64,7 +64,7 @@ def create_initial_state(
         # The old cluster may have issued tokens that the snapshot does not know.
         state.min_token_generation = first_round
         state.checkpoint_digests, state.checkpoint_bases = {}, {}
-        state.retention_pins = {}
+        state.retention_pins, state.log_digest = {}, b""
         state.raise_versions(NEWEST_VERSIONS)
         # The old cluster may also have issued certificates since the snapshot.
         state.key_record = KeyRecord(KeyEpoch(unrecorded_until=now))

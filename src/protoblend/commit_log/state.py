@@ -103,6 +103,8 @@ class ClusterState(Registry, kw_only=True):
     retention_pins: dict[str, float | None] = msgspec.field(default_factory=dict)
     # Level 5. Read it with `get_key_record`.
     key_record: KeyRecord = KeyRecord()
+    # Level 5: the running digest of the commit record. The log's reader advances it.
+    log_digest: bytes = b""
 
     @property
     def round(self) -> int:

@@ -13,6 +13,7 @@ from protoblend.membership.disk.identity import Disk, DiskRecord, DiskStatus, Pr
 from protoblend.membership.etcd.versions import MinorVersion
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.replication.follower import LogFollower
+from protoblend.replication.record_writer import RecordWriter
 
 logger = logging.getLogger(__name__)
 
@@ -27,12 +28,13 @@ class DiskStateRecorder:
         name: str,
         heartbeats: FailureDetector,
         follower: LogFollower,
+        writer: RecordWriter,
     ) -> None:
         self.disk = disk
         # None until the disk is read, and after it is found changed.
         self.status: DiskStatus | None = None
         self.loaded_time = 0.0
-        # True from the guard's approval until the member stops.
+        # True from the start of the etcd member until it stops.
         self.is_disk_trusted = False
         # True from the commit of an admission until the disk is read again.
         self._is_admitted = False
@@ -48,7 +50,13 @@ class DiskStateRecorder:
         self._name = name
         self._heartbeats = heartbeats
         self._follower = follower
+        self._writer = writer
         self._lock = asyncio.Lock()
+
+    @property
+    def is_disk_approved(self) -> bool:
+        """Whether the guard has approved the disk. That outlasts a stop of the etcd member."""
+        return self._writer.disk_id is not None
 
     def get_report(self) -> DiskReport | None:
         record = self.disk.record
@@ -90,18 +98,28 @@ class DiskStateRecorder:
 
     def get_disk_id(self) -> str | None:
         """Return the identifier under which writes count toward a quorum, if they do."""
-        is_counted = self.is_disk_trusted or self._is_admitted
+        is_counted = self.is_disk_approved or self._is_admitted
         return self.disk.record.progress.disk_id if is_counted else None
 
     def distrust_disk(self) -> None:
-        """Require `load_disk` and the guard's approval again."""
+        """Require `load_disk` and the guard's decision before the etcd member starts again."""
         self.status, self.is_disk_trusted, self._is_admitted = None, False, False
 
     async def load_disk(self) -> None:
         async with self._lock:
             self.distrust_disk()
-            self.status, reason = await asyncio.to_thread(self._read_disk)
-            self.loaded_time = time.monotonic()
+            try:
+                status, reason = await asyncio.to_thread(self._read_disk)
+                if status != "intact":
+                    self._writer.stop_voting()
+                if status == "lost":
+                    self._writer.close_files()
+                elif damage := await self._writer.open_files(self.disk.record.record_location):
+                    status, reason = "lost", damage
+            except Exception:
+                self._writer.stop_voting()
+                raise
+            self.status, self.loaded_time = status, time.monotonic()
             logger.info("disk status is %s: %s", self.status, reason)
 
     def _read_disk(self) -> tuple[DiskStatus, str]:
@@ -116,16 +134,24 @@ class DiskStateRecorder:
     async def invalidate_disk(self, progress: Progress | None = None) -> None:
         """Record that the disk must rejoin, and with `progress` that it has been admitted."""
         async with self._lock:
-            record = msgspec.structs.replace(self.disk.record, phase="lost")
+            self._writer.close_files()
+            record = msgspec.structs.replace(self.disk.record, phase="lost", record_location=0)
             if progress is not None:
                 record = msgspec.structs.replace(record, progress=progress, node_name=self._name)
             await asyncio.to_thread(self.disk.save, record)
+            if progress is not None:
+                await self._writer.create_files()
             self.status, self._is_admitted = "lost", progress is not None
 
     async def verify_writable(self) -> None:
         async with self._lock:
             if await asyncio.to_thread(self.disk.is_unchanged):
                 await asyncio.to_thread(self.disk.save, self.disk.record)
+
+    def approve_disk(self) -> None:
+        """Let an intact disk vote. That needs no write, so its record answers during a stall."""
+        if self.status == "intact":
+            self._writer.start_voting(self.disk.record.progress.disk_id)
 
     async def trust_disk(self) -> None:
         """Record that the disk is trusted. etcd's WAL must exist."""
@@ -137,24 +163,30 @@ class DiskStateRecorder:
                 self.disk.advance, self._merge_heartbeats(), renew_sentinels=True
             )
             self.status, self.is_disk_trusted = "intact", True
+            self.approve_disk()
 
     async def save_progress(self) -> None:
         async with self._lock:
+            if self.find_fork():
+                self._writer.stop_voting()
             if self.status is None or self.find_fork():
                 return
-            if not await asyncio.to_thread(self._verify_disk):
+            if not (
+                await asyncio.to_thread(self._verify_disk) and await self._writer.is_unchanged()
+            ):
                 logger.error("the data directory was deleted or replaced while in use")
+                self._writer.close_files()
                 self.distrust_disk()
             elif self.get_owner_conflict():
                 return
-            elif self.is_disk_trusted:
+            elif self.is_disk_approved:
                 await asyncio.to_thread(self.disk.advance, self._merge_heartbeats())
             elif (record := self._merge_heartbeats()) != self.disk.record:
                 await asyncio.to_thread(self.disk.save, record)
 
     def _verify_disk(self) -> bool:
         return self.disk.is_unchanged() and (
-            not self.is_disk_trusted or self.disk.is_member_unchanged()
+            not self.is_disk_approved or self.disk.is_member_unchanged()
         )
 
     def _merge_heartbeats(self) -> DiskRecord:
@@ -168,6 +200,7 @@ class DiskStateRecorder:
             record,
             progress_by_node=known,
             etcd_cluster_version=self.etcd_cluster_version or record.etcd_cluster_version,
+            record_location=max(record.record_location, self._writer.location),
         )
         state = self._follower.current_state
         return record if state is None else self._merge_membership(record, state.membership)

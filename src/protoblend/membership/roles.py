@@ -9,7 +9,6 @@ from typing import Any, NoReturn
 import msgspec
 
 from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.commit_log.etcd_log import CommitPosition, EtcdLog
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import Checkpoint
 from protoblend.commit_log.snapshots import iterate_state_chunks
@@ -28,7 +27,6 @@ from protoblend.membership.disk.identity import Disk, DiskRecord
 from protoblend.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
 from protoblend.membership.disk.reserve import DiskReserve
 from protoblend.membership.disk_recorder import DiskStateRecorder
-from protoblend.membership.divergence import has_diverged
 from protoblend.membership.etcd.comparison import MemberComparator
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.monitor import (
@@ -44,7 +42,7 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.node_client import NodeClient
+from protoblend.replication.record_writer import RecordWriter
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import run_periodically
@@ -63,6 +61,7 @@ _START_RECORD_INTERVAL_SECONDS = 0.1
 _ALARM_INTERVAL_SECONDS = 1.0
 _RESERVE_INTERVAL_SECONDS = 1.0
 _VERSION_INTERVAL_SECONDS = 5.0
+_EXPIRY_INTERVAL_SECONDS = 10.0
 
 
 class Role(abc.ABC):
@@ -135,10 +134,6 @@ class Role(abc.ABC):
 
     def is_member_unverified(self) -> bool:
         return False
-
-    async def record_position(self, position: CommitPosition) -> None:
-        """Return once it is fsynced that this node's etcd member has logged `position`."""
-        raise UnavailableError("this node has no etcd member")
 
     def is_forked(self) -> bool:
         """Whether the other nodes come from another founding of this cluster."""
@@ -256,7 +251,6 @@ class AggregatorRole(Role):
         repairer: Repairer,
         checkpointer: Checkpointer,
         etcd: EtcdClient,
-        client: NodeClient,
     ) -> None:
         super().__init__(bundle, follower, replicator, heartbeats)
         address = bundle.config.node
@@ -264,10 +258,14 @@ class AggregatorRole(Role):
         members = EtcdMembers(etcd, address)
         self._name = address.name
         self._is_start_recorded = False
-        self._recorder = DiskStateRecorder(disk, self._founding, address.name, heartbeats, follower)
+        self._writer = RecordWriter(bundle.data_directory, follower, replicator.replica)
+        self._recorder = DiskStateRecorder(
+            disk, self._founding, address.name, heartbeats, follower, self._writer
+        )
+        self._comparator = MemberComparator(etcd, address, self.list_aggregators)
         self._admission = Admission(address, follower, heartbeats, repairer, members)
-        log = follower.log
-        assert isinstance(log, EtcdLog)
+        log = follower.record_log
+        assert log is not None
         self._supervisor = Supervisor(
             bundle,
             self._recorder,
@@ -276,8 +274,8 @@ class AggregatorRole(Role):
             members,
             self._admission,
             self.list_aggregators,
-            MemberComparator(etcd, address, self.list_aggregators),
-            lambda: has_diverged(bundle.data_directory, client, self.list_aggregators),
+            self._comparator,
+            self._ignores_leader,
         )
         self._monitor = MemberMonitor(members, log, checkpointer)
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
@@ -295,6 +293,8 @@ class AggregatorRole(Role):
         await self._recorder.load_disk()
         return [
             run_periodically(self._recorder.save_progress, _PROGRESS_INTERVAL_SECONDS),
+            run_periodically(self._writer.write_entries, 0),
+            run_periodically(self._writer.delete_expired_files, _EXPIRY_INTERVAL_SECONDS),
             run_periodically(self._supervise_member, _SUPERVISION_INTERVAL_SECONDS),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
             run_periodically(
@@ -318,6 +318,8 @@ class AggregatorRole(Role):
     def get_commit_failure(self) -> str | None:
         return (
             self.get_disk_failure()
+            or self._supervisor.waiting_reason
+            or self._writer.failure
             or self._monitor.get_failure()
             or self._heartbeats.get_majority_failure()
             or (_UNVERIFIED_REASON if self.is_member_unverified() else None)
@@ -333,8 +335,10 @@ class AggregatorRole(Role):
         return self._recorder.get_disk_id()
 
     def get_waiting_reason(self) -> str | None:
-        state = self._follower.current_state
-        reason = self._recorder.find_fork() or self._supervisor.waiting_reason
+        """An approved disk serves without its etcd member, as a worker does."""
+        state, reason = self._follower.current_state, self._recorder.find_fork()
+        if reason is None and not self._recorder.is_disk_approved:
+            reason = self._supervisor.waiting_reason
         if reason is not None or state is None:
             return reason
         voter = state.membership.voters.get(self._name)
@@ -354,14 +358,19 @@ class AggregatorRole(Role):
         nodes = super().list_etcd_nodes()
         return nodes[:1] if self.is_forked() else nodes
 
-    async def record_position(self, position: CommitPosition) -> None:
-        await self._supervisor.record_position(position)
-
     def is_forked(self) -> bool:
         return self._recorder.find_fork() is not None
 
     def _list_disk_records(self) -> list[DiskRecord]:
         return [self._recorder.disk.record]
+
+    async def _ignores_leader(self) -> bool:
+        """A stalled disk also keeps a member from following, and a new member would not help."""
+        heartbeats = self._heartbeats.get_live_heartbeats().values()
+        leader = next((node.address for node in heartbeats if node.is_etcd_leader), None)
+        if leader is None or self.get_disk_failure():
+            return False
+        return await self._comparator.ignores_leader(leader)
 
     async def _supervise_member(self) -> None:
         await asyncio.to_thread(self._reserve.release_space)

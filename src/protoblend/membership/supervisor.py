@@ -6,23 +6,22 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Mapping
 
-from protoblend.commit_log.etcd_log import CommitPosition, EtcdLog
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
 from protoblend.membership.disk.guard import Action, Decision, decide_start, has_lost_majority
 from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Progress, create_disk_id
 from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.comparison import MemberComparator, Verdict
+from protoblend.membership.etcd.empty_wal import create_empty_wal
 from protoblend.membership.etcd.exits import is_damage_message, is_environment_message
 from protoblend.membership.etcd.members import EtcdMembers, Learner
 from protoblend.membership.etcd.process import EtcdProcess, find_etcd_program
 from protoblend.membership.etcd.versions import find_version_conflict
-from protoblend.membership.etcd.wal import create_empty_wal, find_outdated_last_index
-from protoblend.membership.etcd.witness import WalWitness
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector
 from protoblend.membership.learner_handshake import LearnerHandshake
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.errors import ProblemError, UnavailableError
+from protoblend.protocol.errors import ProblemError
+from protoblend.replication.record_log import RecordLog
 from protoblend.runtime.tasks import sleep_coarsely
 
 logger = logging.getLogger(__name__)
@@ -39,8 +38,9 @@ _ADMISSION_INTERVAL_SECONDS = 5.0
 _MAX_FAILED_CHECK_COUNT = 5
 _CHECK_INTERVAL_SECONDS = 1.0
 _COMPARISON_INTERVAL_SECONDS = 60.0
-# The log of a member that cannot be compared is inspected at most this often.
-_LOG_INSPECTION_INTERVAL_SECONDS = 10.0
+# A member that ignores a reachable leader in this many checks in a row is replaced.
+_MAX_DIVERGENCE_COUNT = 6
+_DIVERGENCE_INTERVAL_SECONDS = 3.0
 # One stale read of a deposed leader must not cost a rejoin.
 _MAX_DIFFERENCE_COUNT = 3
 _LOST_MAJORITY_ADVICE = (
@@ -55,23 +55,22 @@ class Supervisor:
         bundle: NodeBundle,
         recorder: DiskStateRecorder,
         heartbeats: FailureDetector,
-        log: EtcdLog,
+        log: RecordLog,
         members: EtcdMembers,
         admission: Admission,
         list_aggregators: Callable[[], list[NodeAddress]],
         comparator: MemberComparator,
-        has_diverged: Callable[[], Awaitable[bool]],
+        ignores_leader: Callable[[], Awaitable[bool]],
     ) -> None:
         # What the node waits for, or None while its member runs on a trusted disk.
         self.waiting_reason: str | None = "reading the disk"
         # Until then, no node uses the member for the commit log.
         self.is_member_verified = False
-        self._witness: WalWitness | None = None
         self._process: EtcdProcess | None = None
         self._bundle = bundle
         self._comparator = comparator
         self._verdict = Verdict.UNKNOWN
-        self._has_diverged = has_diverged
+        self._ignores_leader = ignores_leader
         self._recorder = recorder
         self._heartbeats = heartbeats
         self._log = log
@@ -96,6 +95,8 @@ class Supervisor:
             self._set_waiting_reason("waiting for another node's new etcd member to start")
             return
         action, reason = self._decide_start()
+        if action is Action.START:
+            self._recorder.approve_disk()
         if action is Action.WAIT:
             self._set_waiting_reason(reason)
         elif action is Action.INVALIDATE:
@@ -121,13 +122,6 @@ class Supervisor:
                 for address in [*self._bundle.config.aggregators, self._bundle.config.node]
             }
             await self._run_member(peer_urls, is_new=action is Action.BOOTSTRAP)
-
-    async def record_position(self, position: CommitPosition) -> None:
-        """See `WalWitness`. Raises `UnavailableError`."""
-        if not self.is_member_verified:
-            raise UnavailableError("this node's etcd member is not running, or not verified")
-        self._witness = self._witness or WalWitness(self._bundle.data_directory / MEMBER_DIRECTORY)
-        await self._witness.record_position(position)
 
     def kill_member(self) -> None:
         """The member restarts as after any other signal."""
@@ -250,7 +244,7 @@ class Supervisor:
         self._process = process
         watchdog = asyncio.create_task(self._wait_until_member_hangs())
         comparison = asyncio.create_task(self._wait_until_member_differs())
-        divergence = asyncio.create_task(self._wait_until_log_diverges())
+        divergence = asyncio.create_task(self._wait_until_member_diverges(learner_id))
         filler = asyncio.create_task(self._write_while_learner(learner_id))
         staleness = asyncio.create_task(self._handshake.wait_until_member_is_stale())
         try:
@@ -275,7 +269,7 @@ class Supervisor:
                 )
             self.waiting_reason = self.waiting_reason or "the etcd member is restarting"
         finally:
-            self.is_member_verified, self._witness = False, None
+            self.is_member_verified = False
             is_different = any(
                 task.done() and task.exception() is None for task in (comparison, divergence)
             )
@@ -321,7 +315,7 @@ class Supervisor:
         while learner_id is not None:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             with contextlib.suppress(ProblemError):
-                await self._log.write_filler()
+                await self._log.etcd_log.write_filler()
                 if not (await self._members.get_own_status()).is_learner:
                     return
 
@@ -337,33 +331,46 @@ class Supervisor:
         while difference_count < _MAX_DIFFERENCE_COUNT or not self._admission.has_quorum():
             # An unanswered call would be retried only after a longer delay.
             is_started = await self._get_member_id() is not None
+            self._recorder.disk.has_member_started |= is_started
+            conflict_count = self._log.conflict_count
             verdict = await self._comparator.compare_members() if is_started else Verdict.UNKNOWN
             self._verdict = verdict
             if verdict is Verdict.EQUAL:
                 self.is_member_verified, difference_count = True, 0
             elif verdict is Verdict.DIFFERENT:
                 self.is_member_verified, difference_count = False, difference_count + 1
-            await asyncio.sleep(
-                _COMPARISON_INTERVAL_SECONDS if self.is_member_verified else _WATCH_INTERVAL_SECONDS
-            )
+            elif verdict is Verdict.SPLIT and self._log.is_active:
+                self.is_member_verified = self._is_sole_proposer()
+            await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
+            # An entry of etcd that contradicts the commit record may come from this member.
+            is_settled = self.is_member_verified and verdict is not Verdict.SPLIT
+            deadline = time.monotonic() + _COMPARISON_INTERVAL_SECONDS * is_settled
+            while time.monotonic() < deadline and conflict_count == self._log.conflict_count:
+                await sleep_coarsely(_CHECK_INTERVAL_SECONDS)
 
-    async def _wait_until_log_diverges(self) -> None:
-        """Return once `has_diverged` is True and the others can replace the member."""
-        directory = self._bundle.data_directory / MEMBER_DIRECTORY / "wal"
-        previous_index, inspection_count = 0, 0
-        while True:
-            await asyncio.sleep(_LOG_INSPECTION_INTERVAL_SECONDS)
-            if self._verdict is Verdict.EQUAL or not self._admission.has_quorum():
-                inspection_count = 0
-                continue
-            index = await asyncio.to_thread(find_outdated_last_index, directory)
-            # A member that catches up has another index each time.
-            inspection_count = inspection_count + 1 if index == previous_index != 0 else 0
-            previous_index = index
-            # Each aggregator parses a WAL file for the proof, so the interval doubles.
-            is_due = inspection_count.bit_count() == 1
-            if is_due and await self._has_diverged() and self._admission.has_quorum():
-                return
+    def _is_sole_proposer(self) -> bool:
+        """If no majority of the members is equal, one must still order the entries that replace
+        the others. The commit record makes any order safe, but two would split its votes.
+        """
+        names = [
+            name
+            for name, heartbeat in self._heartbeats.get_live_heartbeats().items()
+            if heartbeat.disk is not None and not heartbeat.is_member_unverified
+        ]
+        own_name = self._bundle.config.node.name
+        return not names or (self.is_member_verified and own_name < min(names))
+
+    async def _wait_until_member_diverges(self, learner_id: int | None) -> None:
+        """Return once the member has not followed a leader that it can reach, for a long time.
+
+        A member that has committed an entry which etcd then lost follows no later leader, and after
+        a restart it answers no request that could prove that. A new member may wait for a snapshot.
+        """
+        failure_count = 0
+        while failure_count < _MAX_DIVERGENCE_COUNT or learner_id is not None:
+            await asyncio.sleep(_DIVERGENCE_INTERVAL_SECONDS)
+            is_suspect = self._verdict is not Verdict.EQUAL and self._admission.has_quorum()
+            failure_count = failure_count + 1 if is_suspect and await self._ignores_leader() else 0
 
     async def _wait_until_member_hangs(self) -> None:
         # A starting member is silent until it has a quorum, and may replay its WAL for a while.

@@ -126,8 +126,6 @@ class Checkpointer:
     async def _store_state(self, base: DeltaBase | None) -> tuple[Checkpoint, DeltaBase | None]:
         state, index = self._follower.state, self._follower.applied_index
         key, chunks = SegmentKey("checkpoint", index), iterate_state_chunks(state)
-        # A checkpoint must hold no entry that damage to one log can undo.
-        await self._follower.witness_entries()
         digest, base = await write_compressed_payload(self._replicator, key, chunks, state, base)
         return Checkpoint(index, digest), base
 
@@ -177,4 +175,9 @@ def _choose_checkpoint_base(state: ClusterState) -> DeltaBase | None:
 def _summarize_state(state: ClusterState) -> object:
     """Return a key that changes with each seal and admin command, which need a checkpoint."""
     sealed = (n for n in reversed(state.closed_rounds) if n not in state.unsealed_rounds)
-    return next(sealed, None), state.admin_request_ids[-1:], state.membership.epoch
+    return (
+        next(sealed, None),
+        state.admin_request_ids[-1:],
+        state.membership.epoch,
+        state.feature_level,
+    )

@@ -17,32 +17,24 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple, NoReturn
 
 from protoblend.commit_log.commands import (
-    FEATURE_LEVEL_0_3_1,
-    CloseRound,
     Command,
     CommitReceipts,
     CommitUploads,
-    ConfirmRound,
-    RecordCheckpoint,
-    RecordOutcomes,
-    RecordReport,
-    SealRound,
-    ShiftDeadline,
     decode_command,
     encode_command,
 )
-from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.interface import (
     Checkpoint,
     CommitLog,
     CompactedError,
     LogPage,
 )
+from protoblend.commit_log.record.entries import advance_digest
 from protoblend.commit_log.registry import Refusal
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.state import ClusterState, Outcome
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
-from protoblend.replication.log_quorum import LogQuorum
+from protoblend.replication.record_log import ContradictionError, RecordLog
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import Signal, log_failure, spawn_task
 from protoblend.storage.segments import SegmentKey
@@ -57,7 +49,7 @@ _APPEND_WAIT_FACTOR = 1.25
 # does not wait for one read to end before its own can begin.
 _MAX_OVERLAP_COUNT = 8
 _MIN_OVERLAP_SPACING_SECONDS = 0.02
-# Bounds the rate of reads that etcd gets from all nodes together.
+# Bounds the rate of reads that the aggregators get from all nodes together.
 _READ_SPACING_SECONDS_PER_WORKER = 0.01
 _ANNOUNCEMENT_FEATURE_LEVEL = 3
 # Other tasks run after entries have been applied for this long.
@@ -67,12 +59,12 @@ _BARRIER_TIMEOUT_SECONDS = 10.0
 _RETRY_DELAY_SECONDS = 0.05
 _TIMER_RESOLUTION_SECONDS = 0.001
 
-# No answer to a site or an operator rests on these, so they are not witnessed or published.
-_Maintenance = (
-    ConfirmRound | ShiftDeadline | SealRound | RecordCheckpoint | RecordOutcomes | RecordReport
-)
 # Takes the index after which to read.
 _LogCall = Callable[[int], Awaitable[LogPage]]
+
+
+class _UninitializedError(UnavailableError):
+    """The log has no checkpoint, so one on this disk is not known to belong to it."""
 
 
 class _Barrier(NamedTuple):
@@ -88,12 +80,11 @@ class LogFollower:
         replicator: Replicator,
         count_workers: Callable[[], int],
         announce_index: Callable[[int], Awaitable[None]],
-        quorum: LogQuorum | None = None,
     ) -> None:
-        """A log in SQLite needs no `quorum`."""
         self.log = log
-        self.quorum = quorum
-        # Whether the log cannot be read, but the last `confirm_state` succeeded.
+        # None if the log is in SQLite.
+        self.record_log = log if isinstance(log, RecordLog) else None
+        # Whether there is a `failure`, but the last `confirm_state` succeeded.
         self.is_read_only = False
         self.applied_index = 0
         # Why the last read failed, or None if it succeeded.
@@ -138,17 +129,6 @@ class LogFollower:
         """Whether the node may have missed an announcement, as it does during a pause."""
         return time.monotonic() - self._head_time > STALE_AFTER_SECONDS
 
-    @property
-    def is_witnessed(self) -> bool:
-        """Whether a receipt in the applied state may be sent without `witness_entries`."""
-        quorum = self._get_active_quorum()
-        return quorum is None or quorum.is_witnessed(self.applied_index)
-
-    async def witness_entries(self) -> None:
-        """Return once the applied entries are witnessed. Raises `UnavailableError`."""
-        if quorum := self._get_active_quorum():
-            await quorum.witness_index(self.applied_index)
-
     def require_quorum(self) -> None:
         """Raise `UnavailableError` at once if the last read of the log failed."""
         if self.failure is not None:
@@ -180,7 +160,7 @@ class LogFollower:
         return self.state
 
     async def synchronize_blends(self, is_lazy: bool) -> ClusterState:
-        """Like `synchronize`, but also while etcd cannot be read, as when disks stall.
+        """Like `synchronize`, but also while the log cannot be written, as when disks stall.
 
         The state then has every close and admin change that any node has applied.
         """
@@ -222,14 +202,14 @@ class LogFollower:
         if is_batch := _is_batch(command):
             self._append_time = time.monotonic()
         try:
-            with contextlib.suppress(CompactedError):
+            with contextlib.suppress(CompactedError, ContradictionError):
                 await self._apply_call(functools.partial(self.log.append, encode_command(command)))
             if not outcomes:
                 await self.synchronize()
         finally:
             del self._outcomes[command.request_id]
         if not outcomes:
-            raise UnavailableError("the outcome was compacted before this node read it")
+            raise UnavailableError("this node did not find its entry in the commit log")
         if not is_batch:
             spawn_task(self.announce_entries())
         return outcomes[0]
@@ -250,8 +230,6 @@ class LogFollower:
                 if self.failure is not None:
                     logger.info("following the commit log from index %d", self.applied_index)
                 self.failure, self.is_read_only = None, False
-                if self.quorum is not None:
-                    self.quorum.record_linearizable_read(self.applied_index)
             except UnavailableError as error:
                 if self.failure is None:
                     logger.warning("lost the commit log: %s", error.detail)
@@ -273,29 +251,17 @@ class LogFollower:
             while (delay_seconds := self._get_next_read_time() - time.monotonic()) > 0:
                 await self._read_signal.wait(max(delay_seconds, _TIMER_RESOLUTION_SECONDS))
 
-    def _get_active_quorum(self) -> LogQuorum | None:
-        state = self.current_state
-        return self.quorum if state and state.feature_level >= FEATURE_LEVEL_0_3_1 else None
-
     async def _apply_published_entries(self) -> bool:
-        if (quorum := self._get_active_quorum()) is None or not quorum.has_read_log:
+        if self.record_log is None:
             return False
         try:
-            while page := await quorum.read_published_page(self.applied_index):
-                await self._apply_page_entries(page, -math.inf)
-            self._require_consistent_state()
-        except UnavailableError:
+            while True:
+                page = await self._apply_page(self.record_log.read_published)
+                if self.applied_index >= page.head_index:
+                    self._require_consistent_state()
+                    return True
+        except (UnavailableError, CompactedError, ContradictionError):
             return False
-        return True
-
-    def _needs_publishing(self, index: int, command: Command) -> bool:
-        """Return whether a blend or a token can depend on the next entry, and it is unpublished."""
-        if (quorum := self._get_active_quorum()) is None or quorum.is_published(index):
-            return False
-        if isinstance(command, CloseRound):
-            # Every aggregator submits the close, and only the first has an effect.
-            return command.round == self.state.round
-        return not _is_batch(command) and not isinstance(command, _Maintenance)
 
     def _set_failure(self, failure: str) -> None:
         self.failure = failure
@@ -328,7 +294,7 @@ class LogFollower:
         reads: list[asyncio.Task[None]] = []
 
         async def read_page() -> None:
-            with contextlib.suppress(CompactedError):
+            with contextlib.suppress(CompactedError, ContradictionError):
                 await self._apply_call(self.log.read_linearizable)
 
         while True:
@@ -371,55 +337,33 @@ class LogFollower:
         while True:
             self._require_consistent_state()
             start_index = self.applied_index
-            if self.current_state is not None:
-                with contextlib.suppress(CompactedError):
+            try:
+                if self.current_state is not None:
                     return await self._apply_pages()
+            except CompactedError:
+                pass
+            except ContradictionError as error:
+                logger.error("%s; reloading the state", error)
+                async with self._apply_lock:
+                    self.current_state, self.applied_index = None, 0
             await self._load_checkpoint(start_index)
 
     async def _apply_pages(self) -> None:
-        barrier_count, epoch = 0, self.state.membership.epoch
-        # After a failure, a read of one member would not show that barriers can pass again.
-        if self._barriers or self.failure is not None:
-            barrier_count = self._barrier_count
-            page = await self._apply_call(self.log.read_linearizable)
-        else:
-            page = await self._apply_page(self.log.read)
-        if self.applied_index < page.head_index:
-            await self._catch_up(page.head_index)
-        if self.state.membership.epoch == epoch:
-            self._release_barriers(barrier_count)
-
-    async def _catch_up(self, head_index: int) -> None:
-        """Read each page while the one before it is applied.
-
-        A page comes from one member, which may lag, so its own head can be below `head_index`.
-        """
-        self._is_catching_up = True
-        read = spawn_task(_time_call(self.log.read, self.applied_index))
         while True:
-            page, start_time = await read
-            if (after_index := max(page.last_index, self.applied_index)) >= head_index:
-                return await self._apply_page_entries(page, start_time)
-            read = spawn_task(_time_call(self.log.read, after_index))
-            await self._apply_page_entries(page, start_time)
+            # After a failure, a read of one member would not show that barriers can pass again.
+            if self._barriers or self.failure is not None:
+                page = await self._apply_call(self.log.read_linearizable)
+            else:
+                page = await self._apply_page(self.log.read)
+            if self.applied_index >= page.head_index:
+                return
+            self._is_catching_up = True
 
     async def _apply_page(self, call: _LogCall) -> LogPage:
-        page, start_time = await _time_call(call, self.applied_index)
-        await self._apply_page_entries(page, start_time)
-        return page
-
-    async def _apply_page_entries(self, page: LogPage, start_time: float) -> None:
         """Pages of concurrent calls overlap, but each starts at or below `applied_index`."""
-        if self.quorum is not None:
-            self.quorum.recent_entries.add_page(self.applied_index, page)
-        while index := await self._apply_until_unpublished(page):
-            assert self.quorum is not None
-            await self.quorum.publish_index(index, page.last_index)
-        if self.applied_index >= page.head_index:
-            self._head_time = max(self._head_time, start_time)
-
-    async def _apply_until_unpublished(self, page: LogPage) -> int | None:
-        """Return the index of the entry that must be published first, if any."""
+        start_time = time.monotonic()
+        self._declare_state()
+        page = await call(self.applied_index)
         # With the lock, concurrent pages do not add up to one long step.
         async with self._apply_lock:
             step_time = time.monotonic()
@@ -427,17 +371,23 @@ class LogFollower:
                 if time.monotonic() - step_time > _APPLY_STEP_SECONDS:
                     await asyncio.sleep(_TIMER_RESOLUTION_SECONDS)
                     step_time = time.monotonic()
-                if index <= self.applied_index:
-                    continue
-                if self._needs_publishing(index, command := decode_command(entry)):
-                    return index
-                self._apply_entry(index, command)
+                if index > self.applied_index:
+                    self._apply_entry(index, entry)
             self.applied_index = max(self.applied_index, page.last_index)
-        return None
+        self._declare_state()
+        if self.applied_index >= page.head_index:
+            self._head_time = max(self._head_time, start_time)
+        return page
 
-    def _apply_entry(self, index: int, command: Command) -> None:
+    def _declare_state(self) -> None:
+        if self.record_log is not None:
+            self.record_log.set_state(self.applied_index, self.state)
+
+    def _apply_entry(self, index: int, entry: bytes) -> None:
         self._require_consistent_state()
-        previous_round = self.state.round
+        command, previous_round = decode_command(entry), self.state.round
+        if self.record_log is not None:
+            advance_digest(self.state, index, entry)
         try:
             outcome = self.state.apply(command)
         except Exception as error:
@@ -458,16 +408,22 @@ class LogFollower:
 
     async def _load_checkpoint(self, start_index: int) -> None:
         """`start_index` was `applied_index` before the read that found the log compacted."""
-        checkpoint = await self.log.get_checkpoint()
-        if checkpoint is None:
-            raise UnavailableError("the cluster is not initialized")
-        # An append or another read has overtaken that read, so the next one may succeed.
-        if start_index < self.applied_index and checkpoint.log_index <= self.applied_index:
-            return
         try:
-            index, state = await self._read_later_state(checkpoint)
+            checkpoint = await self.log.get_checkpoint()
+            if checkpoint is None:
+                raise _UninitializedError("the cluster is not initialized")
+            if self.current_state is not None and checkpoint.log_index <= self.applied_index:
+                # An append or another read has overtaken that read, so the next one may succeed.
+                if start_index < self.applied_index:
+                    return
+                raise UnavailableError(
+                    f"the log was compacted past checkpoint {checkpoint.log_index}"
+                )
+            index, state = checkpoint.log_index, await self._read_checkpoint(checkpoint)
+        except _UninitializedError:
+            raise
         except UnavailableError:
-            # The recorded one may be damaged, or older than a compaction that freed a full log.
+            # etcd may be down, and its checkpoint may be damaged or older than the log's start.
             after_index = -1 if self.current_state is None else self.applied_index
             if (found := await self._replicator.replica.find_checkpoint(after_index)) is None:
                 raise
@@ -477,36 +433,6 @@ class LogFollower:
         if self.current_state is None or index > self.applied_index:
             self.current_state, self.applied_index = state, index
             self._notify_round_change()
-
-    async def _read_later_state(self, checkpoint: Checkpoint) -> tuple[int, ClusterState]:
-        log = self.log
-        if isinstance(log, EtcdLog) and (
-            max(checkpoint.log_index, self.applied_index) <= log.continuity.suspect_index
-        ):
-            return await self._replay_log(log, checkpoint)
-        if self.current_state is not None and checkpoint.log_index <= self.applied_index:
-            raise UnavailableError(f"etcd was compacted past checkpoint {checkpoint.log_index}")
-        return checkpoint.log_index, await self._read_checkpoint(checkpoint)
-
-    async def _replay_log(self, log: EtcdLog, checkpoint: Checkpoint) -> tuple[int, ClusterState]:
-        """Return the first index above every entry that etcd may have undone, with its state."""
-        index, last_index = checkpoint.log_index, log.continuity.suspect_index + 1
-        try:
-            head_index = (await log.create_reader().read_linearizable(index)).head_index
-            for _ in range(head_index, last_index):
-                await log.write_filler()
-            if quorum := self._get_active_quorum():
-                await quorum.publish_index(last_index, last_index)
-            state, reader = await self._read_checkpoint(checkpoint), log.create_reader()
-            while index < last_index:
-                page = await reader.read_linearizable(index)
-                index = min(page.last_index, last_index)
-                for entry in (entry for key, entry in page.entries.items() if key <= index):
-                    state.apply(decode_command(entry))
-                    await asyncio.sleep(0)
-        except CompactedError:
-            raise UnavailableError(f"etcd was compacted past log index {index}") from None
-        return index, state
 
     async def _read_checkpoint(self, checkpoint: Checkpoint) -> ClusterState:
         key = SegmentKey("checkpoint", checkpoint.log_index)
@@ -519,9 +445,3 @@ class LogFollower:
 
 def _is_batch(command: Command) -> bool:
     return isinstance(command, CommitReceipts | CommitUploads)
-
-
-async def _time_call(call: _LogCall, after_index: int) -> tuple[LogPage, float]:
-    """Return the page, and the monotonic time at which `call` started."""
-    start_time = time.monotonic()
-    return await call(after_index), start_time

@@ -6,10 +6,11 @@ from collections.abc import Iterable
 from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import DeltaBase
+from protoblend.replication.replica import Replica, StoreRequest
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.retention import list_retained_segments
 from protoblend.storage.compression import compress_delta, compress_whole, decompress_payload
-from protoblend.storage.parts import list_base_segments
+from protoblend.storage.parts import list_base_segments, split_payload
 from protoblend.storage.segments import SegmentKey
 
 _COMPRESSION_FEATURE_LEVEL = 3
@@ -44,6 +45,12 @@ async def write_compressed_payload(
             ):
                 return await replicator.write_payload(key, [delta], state), base
     return await replicator.write_payload(key, [whole], state), None
+
+
+async def write_local_payload(replica: Replica, key: SegmentKey, chunks: Iterable[bytes]) -> None:
+    """Store a whole payload on this node's disk only. Raises `ProblemError`."""
+    whole = await asyncio.to_thread(compress_whole, await _join_chunks(chunks))
+    await replica.store_records(StoreRequest(key, await asyncio.to_thread(split_payload, whole)))
 
 
 async def _join_chunks(chunks: Iterable[bytes]) -> bytes:

@@ -4,10 +4,14 @@ Each function in `DAMAGES` takes the directory, an earlier copy of it and a rand
 asserts that it found something to damage.
 """
 
+import json
 import os
 import re
 import subprocess
+import zlib
 
+from protoblend.commit_log.head_file import read_head_index
+from protoblend.commit_log.record.files import HEAD_FILE, RECORD_DIRECTORY
 from protoblend.config.node import load_node_bundle
 from protoblend.membership.disk.identity import Disk
 
@@ -140,6 +144,42 @@ def corrupt_segments(directory, copy, generator):
         _overwrite_bytes(path, offset, generator.randbytes(16))
 
 
+def _find_record(directory):
+    """Return the commit record's newest file, and the size of its used part."""
+    path = max((directory / RECORD_DIRECTORY).glob("*.entries"), key=lambda path: int(path.stem))
+    return path, len(path.read_bytes().rstrip(b"\0"))
+
+
+def zero_record_tail(directory, copy, generator):
+    """A frame after the head file's location may be a torn write, so this reaches below it."""
+    path, size_bytes = _find_record(directory)
+    offset = min(read_head_index(directory / HEAD_FILE) % (1 << 40), size_bytes) - 40
+    _overwrite_bytes(path, offset, bytes(size_bytes - offset))
+
+
+def corrupt_record(directory, copy, generator):
+    path, size_bytes = _find_record(directory)
+    _overwrite_bytes(path, generator.randrange(size_bytes // 2), generator.randbytes(8))
+
+
+def roll_back_etcd(directory, copy):
+    """etcd's files lose everything after `copy`, as if the guard had no checksum of it yet."""
+    for relative_path in (_WAL, "etcd/member/snap"):
+        _create_restore(relative_path)(directory, copy, None)
+    forget_wal_position(directory, copy)
+
+
+def forget_wal_position(directory, copy):
+    """Return the earlier position, which the guard's checksum of the WAL then ends at."""
+    old, new = (
+        json.loads((path / "etcd/member/progress").read_bytes().partition(b" ")[2])
+        for path in (copy, directory)
+    )
+    body = json.dumps(new | {"wal_position": old["wal_position"]}).encode()
+    (directory / "etcd/member/progress").write_bytes(b"%08x %s" % (zlib.crc32(body), body))
+    return old["wal_position"]
+
+
 def corrupt_progress(directory, copy, generator):
     _overwrite_bytes(directory / "progress", 20, generator.randbytes(8))
 
@@ -155,6 +195,10 @@ DAMAGES_TO_VOTES = {
     "wal-zeroed": zero_wal_sectors,
     "wal-corrupt": corrupt_wal,
     "progress-corrupt": corrupt_progress,
+    "record-deleted": _create_deletion(RECORD_DIRECTORY),
+    "record-restored": _create_restore(RECORD_DIRECTORY),
+    "record-tail-zeroed": zero_record_tail,
+    "record-corrupt": corrupt_record,
 }
 # etcd's WAL is intact after these, so the node may vote.
 DAMAGES_TO_DATA = {

@@ -21,6 +21,8 @@ from protoblend.membership.etcd.comparison import Verdict
 from protoblend.membership.etcd.members import Learner
 from protoblend.membership.etcd.process import EtcdProgram
 from protoblend.protocol.errors import UnavailableError
+from protoblend.replication.record_log import RecordLog
+from protoblend.replication.record_writer import RecordWriter
 from tests.support.cluster import create_test_cluster, wait_until
 from tests.support.scripted import Gate
 
@@ -48,8 +50,10 @@ class Aggregator:
             get_disk_reports=lambda since_time: self.reports, has_answered_live_nodes=Mock()
         )
         self.address, self.follower = bundle.config.node, Mock(current_state=None)
+        self.follower.record_log = RecordLog(self.address, Mock(), Mock(), list)
+        writer = RecordWriter(bundle.data_directory, self.follower, Mock())
         self.recorder = DiskStateRecorder(
-            self.disk, Founding(bundle), "node1", heartbeats, self.follower
+            self.disk, Founding(bundle), "node1", heartbeats, self.follower, writer
         )
         self.members = AsyncMock()
         self.members.get_cluster_version.return_value = (3, 5)
@@ -57,9 +61,9 @@ class Aggregator:
         self.set_member_id(7)
         self.admission = AsyncMock(has_quorum=Mock(return_value=True), is_removed=lambda: False)
         self.admission.begin_admission.return_value = 1
-        self.log, self.comparator = AsyncMock(), AsyncMock()
+        self.log, self.comparator = AsyncMock(conflict_count=0), AsyncMock()
         self.comparator.compare_members.return_value = Verdict.EQUAL
-        self.has_diverged = AsyncMock(return_value=False)
+        self.ignores_leader = AsyncMock(return_value=False)
         self.supervisor = supervisor.Supervisor(
             bundle,
             self.recorder,
@@ -69,7 +73,7 @@ class Aggregator:
             self.admission,
             lambda: bundle.config.aggregators,
             self.comparator,
-            self.has_diverged,
+            self.ignores_leader,
         )
         monkeypatch.setattr(supervisor, "EtcdProcess", self._start_process)
         monkeypatch.setattr(
@@ -240,7 +244,7 @@ async def test_a_learner_with_the_identifier_of_the_removed_member_is_not_truste
     await node.recorder.invalidate_disk()
     node.set_member_id(6)
     start_attempt()
-    await wait_briefly(lambda: node.log.write_filler.await_count > 5)
+    await wait_briefly(lambda: node.log.etcd_log.write_filler.await_count > 5)
     assert not node.recorder.is_disk_trusted
     node.set_member_id(7)
     await wait_briefly(lambda: node.recorder.is_disk_trusted)
@@ -248,7 +252,7 @@ async def test_a_learner_with_the_identifier_of_the_removed_member_is_not_truste
 
 async def test_a_directory_that_is_deleted_in_use_stops_counting_at_once(node, start_attempt):
     attempt = start_attempt()
-    await wait_briefly(lambda: node.recorder.get_disk_id() == node.disk_id)
+    await wait_briefly(lambda: node.recorder.is_disk_trusted)
     shutil.rmtree(node.disk.directory)
     await node.recorder.save_progress()
     assert node.recorder.get_disk_id() is None
@@ -288,18 +292,50 @@ async def test_a_member_that_always_exits_for_an_unknown_reason_is_replaced(
     assert bool(node.admission.begin_admission.await_count) == is_replaced
 
 
-@pytest.mark.parametrize(("index_step", "has_diverged"), [(0, True), (1, True), (0, False)])
-async def test_a_member_behind_its_term_is_replaced_only_if_its_log_has_diverged(
-    node, start_attempt, monkeypatch, index_step, has_diverged
+@pytest.mark.parametrize("pattern", [[True], [True] * 5 + [False], [False]])
+async def test_a_member_is_replaced_only_if_it_keeps_ignoring_a_reachable_leader(
+    node, start_attempt, monkeypatch, pattern
 ):
-    node.has_diverged.return_value = has_diverged
-    find_index = Mock(side_effect=itertools.count(5, index_step))
-    monkeypatch.setattr(supervisor, "find_outdated_last_index", find_index)
-    monkeypatch.setattr(supervisor, "_LOG_INSPECTION_INTERVAL_SECONDS", 0)
+    node.ignores_leader.side_effect = itertools.cycle(pattern)
+    monkeypatch.setattr(supervisor, "_DIVERGENCE_INTERVAL_SECONDS", 0)
     node.comparator.compare_members.return_value = Verdict.UNKNOWN
     attempt = start_attempt()
-    await wait_briefly(lambda: attempt.done() or find_index.call_count > 10)
-    assert attempt.done() == (index_step == 0 and has_diverged)
+    await wait_briefly(lambda: attempt.done() or node.ignores_leader.await_count > 30)
+    assert attempt.done() == all(pattern)
+
+
+async def test_a_conflict_with_the_record_starts_a_comparison(node, start_attempt):
+    start_attempt()
+    await wait_briefly(lambda: node.supervisor.is_member_verified)
+    node.comparator.compare_members.return_value = Verdict.DIFFERENT
+    node.log.conflict_count += 1
+    await wait_until(lambda: not node.supervisor.is_member_verified, 10, interval_seconds=0.001)
+
+
+@pytest.mark.parametrize(("has_record", "is_other_used"), [(1, 0), (1, 1), (0, 0)])
+async def test_one_of_the_members_that_all_differ_proposes_entries_to_the_record(
+    node, start_attempt, has_record, is_other_used
+):
+    heartbeats = {"node2": Mock(is_member_unverified=not is_other_used)}
+    node.supervisor._heartbeats.get_live_heartbeats = lambda: heartbeats
+    node.log.is_active, node.comparator.compare_members.return_value = has_record, Verdict.SPLIT
+    start_attempt()
+    await wait_briefly(lambda: node.comparator.compare_members.await_count > 1)
+    assert node.supervisor.is_member_verified == (has_record and not is_other_used)
+
+
+async def test_an_intact_disk_votes_while_its_member_cannot_run(node):
+    node.exit = (1, "bind: address already in use")
+    await node.make_attempts(2)
+    assert node.follower.record_log.record.disk_id == node.recorder.get_disk_id() == node.disk_id
+
+
+async def test_a_disk_whose_record_is_behind_its_progress_does_not_vote(node):
+    node.disk.save(replace(node.disk.record, record_location=1 << 41))
+    node.admission.begin_admission.side_effect = UnavailableError("no quorum")
+    await node.make_attempts(2)
+    assert (node.processes, node.recorder.status) == ([], "lost")
+    assert node.follower.record_log.record.disk_id is None
 
 
 @pytest.mark.parametrize("is_admitted", [False, True])

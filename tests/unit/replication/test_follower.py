@@ -152,8 +152,8 @@ async def test_a_request_waits_for_the_next_append_only_while_batches_are_paced(
 async def test_a_lagging_member_does_not_end_a_catch_up_below_the_linearizable_head():
     close = encode_command(CloseRound(round=1, closed_at=0, is_scheduled=False))
     log = AsyncMock()
-    log.read_linearizable.return_value = LogPage({}, 1, 3)
-    log.read.side_effect = [LogPage({}, 2, 2), LogPage({3: close}, 3, 3)]
+    log.read_linearizable.side_effect = [LogPage({}, 1, 3), LogPage({3: close}, 3, 3)]
+    log.read.return_value = LogPage({}, 2, 2)
     follower = LogFollower(log, None, lambda: 0, AsyncMock())
     follower.current_state = create_initial_state(RoundSettings(), Membership(voters={}), 0, None)
     follower.failure = None
@@ -200,4 +200,4 @@ async def test_a_compacted_read_is_no_failure_if_an_append_has_overtaken_it(foll
     follower._replicator = Mock(replica=Mock(find_checkpoint=AsyncMock(return_value=None)))
     slow_read.set_exception(CompactedError())
     await follower.log.reads.get()
-    assert follower.failure == (None if is_overtaken else "etcd was compacted past checkpoint 0")
+    assert follower.failure == (None if is_overtaken else "the log was compacted past checkpoint 0")

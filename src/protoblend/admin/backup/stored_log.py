@@ -1,153 +1,130 @@
-"""Reads the committed log entries from the files of a stopped etcd member.
+"""Reads the commit log on a stopped aggregator's disk below feature level 5, which has no record.
 
-etcd's database holds only committed entries, but is written twice a second. The write-ahead log
-holds the later ones, and also those that a compaction has recently deleted from the database.
-See journal/bug-recover-drops-open-round.md.
+etcd itself reads a copy of the member's files, as a cluster of one on a private socket.
 """
 
+import contextlib
+import http.client
+import re
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
 
-from protoblend.commit_log.etcd_log import decode_entry
-from protoblend.membership.etcd.comparison import ABSENT_KEY
-from protoblend.membership.etcd.database import open_database
-from protoblend.membership.etcd.protobuf import parse_message
-from protoblend.membership.etcd.wal import (
-    read_applied_requests,
-    read_committed_requests,
-    read_later_requests,
-)
-from protoblend.membership.etcd.witness import read_witnessed_index, read_witnessed_location
+import msgspec
 
-# Field numbers in etcd's `InternalRaftRequest`, `TxnRequest`, `RequestOp`, `PutRequest`,
-# `AlarmRequest` and `KeyValue`.
-_REQUEST_PUT, _REQUEST_TRANSACTION, _REQUEST_ALARM, _REQUEST_HEADER = 4, 6, 10, 100
-_REQUEST_DELETE = 5
-_ALARM_ACTION = 1
-_COMPARE, _SUCCESS, _FAILURE = 1, 2, 3
-_OPERATION_PUT = 2
-_KEY, _PUT_VALUE, _ITEM_REVISION, _ITEM_VALUE = 1, 2, 3, 5
-_REVISION_SIZE_BYTES = 8
+from protoblend.commit_log.etcd_log import KeyValue, decode_entry, get_key_prefix
+from protoblend.config.node import NodeBundle
+from protoblend.membership.etcd.exits import find_exit_message
+from protoblend.membership.etcd.process import ETCD_ENVIRONMENT, find_etcd_program
+
+_TIMEOUT_SECONDS = 60.0
+_POLL_INTERVAL_SECONDS = 0.02
+# etcd requires a port in the name of a socket file.
+_CLIENT_SOCKET, _PEER_SOCKET = "localhost:1", "localhost:2"
 
 
-class _Write(NamedTuple):
+class _Header(msgspec.Struct):
     revision: int
-    key: bytes
-    value: bytes
 
 
-class _Put(NamedTuple):
-    key: bytes
-    value: bytes
-    # Before 0.3.1, a failed comparison made no revision.
-    may_lack_revision: bool
+class _Range(msgspec.Struct):
+    header: _Header
+    kvs: list[KeyValue] = []
 
 
-def iterate_committed_entries(
-    member_directory: Path, cluster_id: str, after_index: int
-) -> Iterator[tuple[int, bytes]]:
-    """Yield each entry above `after_index` with its log index.
+class StoredLog:
+    """Each method raises `ValueError` or `OSError` at the first missing or damaged entry."""
 
-    Raises `ValueError` or `OSError` at the first one that is missing or damaged.
-    """
-    # Revision 1 is the empty store.
-    after_index = max(after_index, 1)
-    writes = _iterate_writes(member_directory, after_index)
-    for revision, write in enumerate(writes, after_index + 1):
-        if write.revision != revision:
-            raise ValueError(f"etcd revision {revision} is missing")
-        if (entry := decode_entry(cluster_id, write.key, write.value)) is not None:
-            yield revision, entry
+    def __init__(self, connection: http.client.HTTPConnection, cluster_id: str, wal: Path) -> None:
+        self._connection, self._cluster_id, self._wal_directory = connection, cluster_id, wal
+        self._prefix = get_key_prefix(cluster_id)
+        self._newest = self._read_range()
+        self.last_index = self._newest.header.revision
+
+    def iterate_entries(self, after_index: int) -> Iterator[tuple[int, bytes]]:
+        # Revision 1 is the empty store.
+        for index in range(max(after_index, 1) + 1, self.last_index + 1):
+            if not (items := self._read_range(revision=index, min_mod_revision=index).kvs):
+                raise ValueError(f"etcd revision {index} is missing")
+            if entry := decode_entry(self._cluster_id, items[0].key, items[0].value):
+                yield index, entry
+
+    def list_later_entries(self) -> list[bytes]:
+        """Return the entries that the member has logged after the last one of `iterate_entries`.
+
+        etcd writes that an entry is committed only with the next, and skips such an entry here. It
+        may have a receipt, so it is found by its key and its checksum.
+        """
+        items = [item for item in self._newest.kvs if b"/entries/" in item.key]
+        paths = sorted(self._wal_directory.glob("*.wal"))[-2:]
+        content = b"".join(path.read_bytes() for path in paths)
+        offset = content.find(max(items, key=lambda item: item.mod_revision).value) if items else 0
+        # A put is its key, the tag of its value, the size of that as a varint, and the value.
+        pattern = rb"(%bentries/[^/]+/\d+)\x12([\x80-\xff]{0,3}[\x00-\x7f])" % re.escape(
+            self._prefix
+        )
+        entries = []
+        for match in re.compile(pattern).finditer(content, offset) if offset >= 0 else ():
+            size_bytes = sum((byte & 0x7F) << 7 * index for index, byte in enumerate(match[2]))
+            value = content[match.end() : match.end() + size_bytes]
+            try:
+                entries.append(decode_entry(self._cluster_id, match[1], value) or b"")
+            except ValueError:
+                break
+        return entries
+
+    def _read_range(self, **options: int) -> _Range:
+        request = {"key": self._prefix, "range_end": self._prefix + b"\xff", "serializable": True}
+        self._connection.request("POST", "/v3/kv/range", msgspec.json.encode(request | options))
+        response = self._connection.getresponse()
+        if response.status != 200:
+            raise ValueError(f"etcd cannot read {options}: {response.read()[:200]!r}")
+        return msgspec.json.decode(response.read(), type=_Range, strict=False)
 
 
-def _iterate_writes(member_directory: Path, after_index: int) -> Iterator[_Write]:
-    revision, next_revision = 1, after_index + 1
-    writes_after_gap = []
-    with open_database(member_directory) as database:
-        for key, value in database.iterate_items(b"key"):
-            if (revision := int.from_bytes(key[:_REVISION_SIZE_BYTES])) > after_index:
-                integers, strings = parse_message(value)
-                item = strings.get(_KEY, b""), strings.get(_ITEM_VALUE, b"")
-                write = _Write(integers.get(_ITEM_REVISION, 0), *item)
-                if revision == next_revision:
-                    yield write
-                    next_revision += 1
-                else:
-                    writes_after_gap.append(write)
-        # During an alarm, etcd refuses the writes that Raft has committed.
-        if any(database.iterate_items(b"alarm")):
-            yield from writes_after_gap
-            return
-        applied_index = database.read_applied_index()
-    if writes_after_gap:
-        requests = read_applied_requests(member_directory / "wal", applied_index)
-        try:
-            yield from _number_writes(
-                requests, range(next_revision, revision + 1), writes_after_gap
+@contextlib.contextmanager
+def open_stored_log(
+    bundle: NodeBundle, member_directory: Path, scratch_directory: Path
+) -> Iterator[StoredLog]:
+    """Raises `ValueError`, `OSError`, or `ConfigError` if etcd is not installed."""
+    program = find_etcd_program(bundle)
+    with contextlib.ExitStack() as stack:
+        copy = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=scratch_directory)))
+        # The path of a socket must be short.
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        for name, pattern in ("wal", "*.wal"), ("snap", "*"):
+            (copy / "member" / name).mkdir(parents=True)
+            for path in (member_directory / name).glob(pattern):
+                shutil.copyfile(path, copy / "member" / name / path.name)
+        if not any(copy.glob("member/wal/*.wal")):
+            raise ValueError("etcd's write-ahead log is missing")
+        flags = [
+            *("--force-new-cluster", f"--data-dir={copy.resolve()}", "--logger=zap"),
+            *(f"--{kind}-client-urls=unix://{_CLIENT_SOCKET}" for kind in ("listen", "advertise")),
+            *(f"--listen-peer-urls=unix://{_PEER_SOCKET}", "--log-level=error"),
+            *("--heartbeat-interval=10", "--election-timeout=100"),
+        ]
+        with (output_path := directory / "output").open("wb") as output:
+            command = [str(Path(program.path).absolute()), *flags]
+            process = subprocess.Popen(
+                command, cwd=directory, env=ETCD_ENVIRONMENT, stdout=output, stderr=output
             )
-        except ValueError as error:
-            raise ValueError(f"etcd revision {next_revision} is missing, and {error}") from None
-    yield from _iterate_logged_writes(member_directory, applied_index, revision, after_index)
-
-
-def _iterate_logged_writes(
-    member_directory: Path, applied_index: int, revision: int, after_index: int
-) -> Iterator[_Write]:
-    """Continue a database that ends at Raft index `applied_index` and at `revision`."""
-
-    def iterate_requests() -> Iterator[bytes]:
-        yield from read_committed_requests(member_directory / "wal", applied_index)
-        if max(revision, after_index) < (log_index := read_witnessed_index(member_directory)):
-            location = read_witnessed_location(member_directory)
-            requests = read_later_requests(member_directory / "wal", applied_index, location)
-            while revision < log_index:
-                yield next(requests)
-
-    for data in iterate_requests():
-        if put := _parse_put(data):
-            if put.may_lack_revision and revision < after_index:
-                raise ValueError(f"the etcd revisions after {revision} cannot be numbered")
-            revision += 1
-            if revision > after_index:
-                yield _Write(revision, put.key, put.value)
-
-
-def _number_writes(
-    requests: Iterator[bytes], revisions: range, stored_writes: list[_Write]
-) -> list[_Write]:
-    """Return the writes of `revisions`, given `requests` from the last of them backward.
-
-    `stored_writes` are those that the database still holds, which confirm the numbering.
-    """
-    writes = {write.revision: write for write in stored_writes}
-    puts = ((put, data) for data in requests if (put := _parse_put(data)))
-    for revision in reversed(revisions):
-        put, data = next(puts, (None, b""))
-        if put is None or put.may_lack_revision:
-            raise ValueError(f"the revisions up to {revision} cannot be numbered")
-        write = writes.setdefault(revision, _Write(revision, put.key, put.value))
-        # Either branch of the transaction may have written it. A value ends with its checksum.
-        if write.value not in data:
-            raise ValueError(f"the write-ahead log differs at revision {revision}")
-    return [writes[revision] for revision in revisions]
-
-
-def _parse_put(data: bytes) -> _Put | None:
-    request = parse_message(data).strings
-    # A request without a header is for etcd's version 2 store.
-    if _REQUEST_HEADER not in request:
-        return None
-    # The members' comparison deletes an absent key, which makes no revision.
-    if parse_message(request.get(_REQUEST_DELETE, b"")).strings == {_KEY: ABSENT_KEY}:
-        return None
-    # Action 0 only lists the alarms.
-    alarm_action = parse_message(request.get(_REQUEST_ALARM, b"")).integers.get(_ALARM_ACTION)
-    if alarm_action or _REQUEST_PUT in request or _REQUEST_DELETE in request:
-        raise ValueError("etcd's write-ahead log holds an alarm or another program's write")
-    transaction = parse_message(request.get(_REQUEST_TRANSACTION, b"")).strings
-    operation = parse_message(transaction.get(_SUCCESS, b"")).strings
-    if not (put := parse_message(operation.get(_OPERATION_PUT, b"")).strings):
-        return None
-    may_lack_revision = _COMPARE in transaction and _FAILURE not in transaction
-    return _Put(put.get(_KEY, b""), put.get(_PUT_VALUE, b""), may_lack_revision)
+        stack.callback(process.wait)
+        stack.callback(process.kill)
+        connection = http.client.HTTPConnection("localhost")
+        connection.sock = stack.enter_context(socket.socket(socket.AF_UNIX))
+        connection.sock.settimeout(_TIMEOUT_SECONDS)
+        try:
+            deadline = time.monotonic() + _TIMEOUT_SECONDS
+            while connection.sock.connect_ex(str(directory / _CLIENT_SOCKET)):
+                if process.poll() is not None or time.monotonic() > deadline:
+                    raise ConnectionError
+                time.sleep(_POLL_INTERVAL_SECONDS)
+            yield StoredLog(connection, bundle.config.cluster_id, member_directory / "wal")
+        except (ConnectionError, http.client.HTTPException):
+            message = find_exit_message(output_path.read_text(errors="replace").splitlines())
+            raise ValueError(f"etcd stopped: {message}") from None

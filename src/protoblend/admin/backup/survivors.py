@@ -10,17 +10,20 @@ from typing import NamedTuple
 
 import msgspec
 
-from protoblend.admin.backup.stored_log import iterate_committed_entries
+from protoblend.admin.backup.stored_log import open_stored_log
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.commands import SealRound, decode_command
 from protoblend.commit_log.interface import CompactedError
+from protoblend.commit_log.record.chain import EMPTY_ENTRY
+from protoblend.commit_log.record.entries import advance_digest, get_state_position, uses_record
+from protoblend.commit_log.record.files import RecordFiles
 from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership, get_majority_size
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
-from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, load_node_bundle
+from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, NodeBundle, load_node_bundle
 from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Progress, read_disk_record
 from protoblend.protocol.errors import UnavailableError
 from protoblend.storage.parts import find_newest_checkpoint
@@ -37,6 +40,7 @@ _CHECKPOINTED_ACTIONS = {
 class _Disk(NamedTuple):
     # Of the bundle that refers to it.
     node_name: str
+    bundle: Path
     store: SegmentStore
     # None on a one-node cluster, on a worker, and if its file is damaged.
     progress: Progress | None
@@ -107,7 +111,12 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
         disk_ids = {voter.disk_id for voter in state.membership.all_voters.values()}
         voter_disks = (d for d in disks if d.progress and d.progress.disk_id in disk_ids)
         log_disks = list(dict.fromkeys([newest_disk, *voter_disks]))
-        log_failures += _apply_etcd_logs(log_disks, cluster.config.cluster_id, state, log_index)
+        index = log_index
+        if not uses_record(state):
+            index, failures = _apply_etcd_logs(log_disks, state, index, scratch_directory)
+            log_failures += failures
+        if uses_record(state):
+            log_failures += _apply_records(disks, state, index)
     intact_disks = [d for d in found if found[d][0] == d.store.list_numbers("checkpoint")[-1]]
     intact_names = _identify_owners(intact_disks, state.membership)
     # Either list of aggregators may be out of date. A worker's disk counts in neither.
@@ -138,7 +147,7 @@ def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> tuple[list[_Di
             try:
                 if not (candidate / SEGMENT_DIRECTORY).is_dir():
                     continue
-                if disk := _open_disk(name, path := candidate.resolve(), cluster.config.cluster_id):
+                if disk := _open_disk(bundle, path := candidate.resolve()):
                     disks.setdefault(path, disk)
             except OSError as error:
                 if error.errno not in UNREADABLE_FILE_ERRNOS:
@@ -150,16 +159,18 @@ def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> tuple[list[_Di
     return list(disks.values()), failures
 
 
-def _open_disk(node_name: str, data_directory: Path, cluster_id: str) -> _Disk | None:
+def _open_disk(bundle: NodeBundle, data_directory: Path) -> _Disk | None:
     """Return None for another cluster's disk. Raises `OSError` if it cannot be listed."""
     record = None
     with contextlib.suppress(OSError):
         record = read_disk_record(data_directory)
-    if record is not None and record.cluster_id != cluster_id:
+    if record is not None and record.cluster_id != bundle.config.cluster_id:
         return None
     store = SegmentStore(data_directory / SEGMENT_DIRECTORY, is_read_only=True)
     store.list_numbers("checkpoint")
-    return _Disk(node_name, store, record.progress if record else None)
+    return _Disk(
+        bundle.config.node.name, bundle.directory, store, record.progress if record else None
+    )
 
 
 def _identify_owners(disks: list[_Disk], membership: Membership) -> set[str]:
@@ -182,19 +193,60 @@ async def _apply_log(path: Path, cluster_id: str, state: ClusterState, log_index
 
 
 def _apply_etcd_logs(
-    disks: list[_Disk], cluster_id: str, state: ClusterState, log_index: int
-) -> list[str]:
-    """Continue each disk's log where the one before it ends. Return `Disks.log_failures`."""
-    failures = []
+    disks: list[_Disk], state: ClusterState, log_index: int, scratch_directory: Path
+) -> tuple[int, list[str]]:
+    """Apply the entries below feature level 5. Return the last index and `Disks.log_failures`."""
+    failures: list[str] = []
+    later_entries: list[bytes] = []
     for disk in disks:
         directory = disk.store.directory.parent / MEMBER_DIRECTORY
         try:
-            for index, entry in iterate_committed_entries(directory, cluster_id, log_index):
-                _apply_entry(state, entry)
-                log_index = index
-        except (OSError, ValueError, msgspec.DecodeError) as error:
+            with open_stored_log(
+                load_node_bundle(disk.bundle), directory, scratch_directory
+            ) as log:
+                for index, entry in log.iterate_entries(log_index):
+                    _apply_entry(state, entry)
+                    log_index, later_entries = index, []
+                    if uses_record(state):
+                        return log_index, failures
+                if log.last_index >= log_index:
+                    later_entries += log.list_later_entries()
+        except (OSError, ValueError, ConfigError, msgspec.DecodeError) as error:
             failures.append(f"Cannot read the whole commit log in {directory}: {error}.")
-    return failures
+    for entry in later_entries:
+        _apply_entry(state, entry)
+    return log_index, failures
+
+
+def _apply_records(disks: list[_Disk], state: ClusterState, log_index: int) -> list[str]:
+    """Apply every entry after `log_index` that a disk has voted for. Return `log_failures`."""
+    directories = [disk.store.directory.parent for disk in disks]
+    records = {directory: RecordFiles(directory).load() for directory in directories}
+    while holders := [
+        record
+        for record in records.values()
+        if log_index < record.chain.last_index
+        and record.chain.contains_position(get_state_position(state, log_index))
+    ]:
+        log_index += 1
+        # The disks differ only after damage to etcd. A confirmed entry counts more than a vote.
+        votes = [record.chain.get_entry(log_index) for record in holders]
+        ranks = [
+            (record.confirmed_index >= log_index, record.chain.last_index) for record in holders
+        ]
+        entry = max(
+            (rank[0], votes.count(vote), rank[1], vote)
+            for rank, vote in zip(ranks, votes, strict=True)
+        )[-1]
+        if entry != EMPTY_ENTRY:
+            advance_digest(state, log_index, entry)
+            _apply_entry(state, entry)
+    gap = f"no checkpoint and no record has log index {log_index + 1}"
+    return [
+        f"Cannot read the whole commit log in {directory}: {record.damage or gap}."
+        for directory, record in records.items()
+        if record.damage or record.confirmed_index > log_index
+    ]
 
 
 def _apply_entry(state: ClusterState, entry: bytes) -> None:

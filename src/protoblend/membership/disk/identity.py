@@ -5,7 +5,6 @@ nodes keep the highest value that they have received. Each copy names a sentinel
 and birth time no file copy preserves.
 """
 
-import contextlib
 import secrets
 import shutil
 import zlib
@@ -24,16 +23,13 @@ from protoblend.membership.disk.sentinels import (
     has_sentinel_inode,
     verify_sentinel,
 )
-from protoblend.membership.etcd.database import open_database
 from protoblend.membership.etcd.versions import MinorVersion
 from protoblend.membership.etcd.wal import (
     WalPosition,
-    find_intact_end,
-    find_wal_position,
-    has_torn_end,
+    advance_wal_position,
+    find_wal_start,
     verify_wal_position,
 )
-from protoblend.membership.etcd.witness import read_witnessed_location
 from protoblend.protocol.admin import NodeAddress
 from protoblend.runtime.files import create_directory, is_path_present
 from protoblend.storage.segments import (
@@ -87,6 +83,8 @@ class DiskRecord(_ProgressFile, frozen=True):
     etcd_cluster_version: MinorVersion = ()
     # The node for which the commit log admitted `disk_id`. A node before 0.3.1 omits it.
     node_name: str | None = None
+    # The commit record's files must reach this location. See `RecordFiles`.
+    record_location: int = 0
 
     def find_owner_name(self, own_name: str) -> str | None:
         """A disk without `node_name` has recorded the progress of every voter but its own."""
@@ -116,13 +114,14 @@ class Disk:
         self._member_file: _MemberFile | None = None
         # By directory, the content that a write has left in the file although it then failed.
         self._unflushed_files: dict[Path, _ProgressFile] = {}
-        # A starting member cuts off a torn write, so the checksum must not cover one.
-        self._may_have_torn_end = False
+        # Set by the supervisor. A start cuts off a torn write, which no checksum may cover.
+        self.has_member_started = False
         self.record = DiskRecord(cluster_id=cluster_id, phase="lost", progress=Progress(""))
 
     def load(self) -> tuple[DiskStatus, str]:
         """Read the disk, and return its status with the reason."""
         self._unflushed_files.clear()
+        self.has_member_started = False
         create_directory(self.directory / SEGMENT_DIRECTORY)
         record = _try_read_file(self.directory, DiskRecord)
         if record is None:
@@ -150,9 +149,6 @@ class Disk:
         member = self._member_file = _try_read_file(self._member_directory, _MemberFile)
         if member is None or not self._is_wal_intact(member.wal_position):
             return "lost", "etcd's files are missing or damaged"
-        if member.wal_position and not self._has_newest_entries(member.wal_position):
-            return "lost", "etcd's write-ahead log may lack entries that were confirmed or applied"
-        self._may_have_torn_end = True
         # The member's copy is written first, so a crash can leave it one ahead.
         counter_difference = member.progress.counter - record.progress.counter
         if member.progress.disk_id != record.progress.disk_id or counter_difference not in (0, 1):
@@ -193,30 +189,10 @@ class Disk:
             return verify_wal_position(self._wal_directory, position)
         return False
 
-    def _has_newest_entries(self, position: WalPosition) -> bool:
-        """The witness file and the database are the evidence of the entries from `position` on."""
-        with suppress_file_damage(UNREADABLE_FILE_ERRNOS), contextlib.suppress(ValueError):
-            end = find_intact_end(self._wal_directory, position)
-            return (
-                end.location >= read_witnessed_location(self._member_directory)
-                and end.position.raft_index >= self._read_applied_index()
-            )
-        return False
-
-    def _read_applied_index(self) -> int:
-        try:
-            with open_database(self._member_directory) as database:
-                return database.read_applied_index()
-        except (FileNotFoundError, PermissionError, ValueError):
-            # etcd rebuilds a missing database, and exits on one that it cannot open.
-            return 0
-
     def _advance_wal_position(self) -> WalPosition:
-        previous = self._member_file.wal_position if self._member_file else None
-        if previous and self._may_have_torn_end and has_torn_end(self._wal_directory, previous):
-            return previous
-        self._may_have_torn_end = False
-        return find_wal_position(self._wal_directory, previous)
+        directory, member = self._wal_directory, self._member_file
+        position = (member.wal_position if member else None) or find_wal_start(directory)
+        return advance_wal_position(directory, position) if self.has_member_started else position
 
     def _has_valid_sentinels(self) -> bool:
         member_sentinel = self._member_file.sentinel if self._member_file else None

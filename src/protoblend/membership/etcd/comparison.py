@@ -45,6 +45,8 @@ class _Range(msgspec.Struct):
 class Verdict(enum.Enum):
     EQUAL = enum.auto()
     DIFFERENT = enum.auto()
+    # This member applies entries, but another differs, and no majority is known for either.
+    SPLIT = enum.auto()
     UNKNOWN = enum.auto()
 
 
@@ -86,8 +88,20 @@ class MemberComparator:
                 pending.cancel()
         if is_applying and verdicts.count(Verdict.EQUAL) >= majority_size:
             return Verdict.EQUAL
-        is_outvoted = verdicts.count(Verdict.DIFFERENT) >= majority_size
-        return Verdict.DIFFERENT if is_outvoted else Verdict.UNKNOWN
+        if verdicts.count(Verdict.DIFFERENT) >= majority_size:
+            return Verdict.DIFFERENT
+        return Verdict.SPLIT if is_applying and Verdict.DIFFERENT in verdicts else Verdict.UNKNOWN
+
+    async def ignores_leader(self, leader: NodeAddress) -> bool:
+        """Return whether this member has no vote, although it can connect to `leader`'s member."""
+        if not await self._client.is_reachable(leader.format_url(leader.etcd_peer_port)):
+            return False
+        with contextlib.suppress(UnavailableError):
+            await self._connect_member(self._own_address).call(
+                "kv/range", {"key": ABSENT_KEY}, dict
+            )
+            return False
+        return True
 
     async def _read_damaged_items(self) -> _Range:
         url = self._own_address.format_url(self._own_address.etcd_client_port)

@@ -45,7 +45,7 @@ _ENTRIES_PER_SNAPSHOT, _ENTRIES_PER_SNAPSHOT_ON_FULL_DISK = 5000, 100_000
 # A Go panic prints a stack for each goroutine after its message.
 _MAX_KEPT_LINE_COUNT = 5000
 # Inherited ETCD_* and proxy variables would override or break the flags.
-_ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
+ETCD_ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
 
 
 class EtcdProgram(NamedTuple):
@@ -67,7 +67,7 @@ def find_etcd_program(bundle: NodeBundle) -> EtcdProgram:
 @functools.cache
 def _read_version(path: str, ctime_ns: int) -> tuple[int, int]:
     """`ctime_ns` is part of the cache key, so an upgraded program is asked again."""
-    result = subprocess.run([path, "--version"], capture_output=True, env=_ENVIRONMENT)
+    result = subprocess.run([path, "--version"], capture_output=True, env=ETCD_ENVIRONMENT)
     output = result.stdout or result.stderr
     match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
     if match is None or not is_supported(tuple(map(int, match.groups()))):
@@ -151,7 +151,8 @@ class EtcdProcess:
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             # With more threads, each message wakes several, which costs CPU time.
-            env=_ENVIRONMENT | {"GOMAXPROCS": str(math.ceil(get_cpu_count() / _CPUS_PER_THREAD))},
+            env=ETCD_ENVIRONMENT
+            | {"GOMAXPROCS": str(math.ceil(get_cpu_count() / _CPUS_PER_THREAD))},
         )
         self._lines: collections.deque[str] = collections.deque(maxlen=_MAX_KEPT_LINE_COUNT)
         self._reader = threading.Thread(target=self._forward_output, name="etcd", daemon=True)

@@ -36,6 +36,8 @@ async def start_node(node: Node) -> list[Loop]:
         ),
         run_periodically(node.views.tables.prune_file, 2.0, functools.partial(_may_maintain, node)),
     ]
+    if follower.record_log is not None:
+        loops.append(run_periodically(follower.record_log.poll_etcd, 0))
     steps: list[tuple[Callable[[], Awaitable[object]], float]] = [
         (rounds.blends.cache_absent_site_blends, 0.5),
         (node.access.authenticator.save_operators, 0.1),

@@ -43,9 +43,9 @@ from protoblend.replication.announcements import announce_index
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.log_quorum import LogQuorum
 from protoblend.replication.node_client import NodeClient
 from protoblend.replication.reader import RecordReader
+from protoblend.replication.record_log import RecordLog
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
@@ -188,23 +188,17 @@ def _create_replication(
     verified_etcd = etcd.select_members(functools.partial(list_etcd_urls, is_verified=True))
     log: CommitLog
     if config.commit_log == "etcd":
-        log = EtcdLog(verified_etcd, config.cluster_id, name, lambda: len(role.list_aggregators()))
-        quorum = LogQuorum(
-            config.node,
-            client,
-            log,
-            lambda: role.list_aggregators(),
-            lambda: [] if role.is_forked() else heartbeats.list_live_nodes(),
-            lambda position: role.record_position(position),
+        etcd_log = EtcdLog(
+            verified_etcd, config.cluster_id, name, lambda: len(role.list_aggregators())
         )
+        log = RecordLog(config.node, client, etcd_log, lambda: role.list_aggregators())
     else:
-        log, quorum = SqliteLog(data_directory / "commit-log.sqlite", config.cluster_id), None
+        log = SqliteLog(data_directory / "commit-log.sqlite", config.cluster_id)
     follower = LogFollower(
         log,
         replicator,
         heartbeats.count_live_workers,
         functools.partial(announce_index, client, heartbeats.list_live_nodes),
-        quorum,
     )
     reader = RecordReader(follower, replicator)
     archive = ReceiptArchive(follower, reader)
@@ -217,7 +211,7 @@ def _create_replication(
         role = EmbeddedRole(bundle, follower, replicator, heartbeats)
     else:
         role = AggregatorRole(
-            bundle, follower, replicator, heartbeats, repairer, checkpointer, etcd, client
+            bundle, follower, replicator, heartbeats, repairer, checkpointer, etcd
         )
     return Replication(
         client,
@@ -238,7 +232,7 @@ def _create_access(bundle: NodeBundle, replication: Replication) -> Access:
     secrets, follower = BundleSecrets(bundle), replication.follower
 
     def get_waiting_reason() -> str | None:
-        """Blends need no etcd member on this node while a majority confirms its state."""
+        """Blends need no approved disk on this node while a majority confirms its state."""
         return None if follower.is_read_only else replication.role.get_waiting_reason()
 
     authenticator = Authenticator(bundle, secrets, follower, get_waiting_reason)

@@ -4,20 +4,22 @@ Each installer patches the node's code. The bug is in effect while `is_active()`
 """
 
 import asyncio
+import os
+import zlib
 from types import SimpleNamespace
 
 import msgspec
 
 from protoblend.aggregation import PreparedRound
-from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.interface import LogPage
 from protoblend.membership import disk_recorder, supervisor
-from protoblend.membership.disk import guard
+from protoblend.membership.disk import guard, identity
 from protoblend.node.ipc.messages import ContentRequest, ReceiptReply
 from protoblend.node.state.calls import SiteCall
 from protoblend.node.state.ingest.uploads import Ingest
 from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest, downgrade_upload
+from protoblend.replication.record_log import RecordLog
 from protoblend.runtime.tasks import spawn_task
 
 
@@ -114,11 +116,12 @@ def install_stale_read(is_active):
         return return_empty_page
 
     for name in ("read", "read_linearizable", "append"):
-        setattr(EtcdLog, name, hide_entries(getattr(EtcdLog, name)))
+        setattr(RecordLog, name, hide_entries(getattr(RecordLog, name)))
 
 
 def install_empty_disk_vote(is_active):
-    """Start the etcd member whatever the disk holds."""
+    """Start the etcd member whatever the disk holds, and vote as the node's previous disk."""
+    identity.create_disk_id = lambda: f"{zlib.crc32(os.environb[b'FAULT_CONTROL_PATH']):032x}"
 
     def decide_without_guard(*arguments):
         if is_active():

@@ -45,7 +45,13 @@ def _wrap_sync(sync):
         is_segment = path.suffix == ".uploads"
         while trigger_fault("fsync_stall") or (is_segment and trigger_fault("upload_fsync_stall")):
             time.sleep(_POLL_INTERVAL_SECONDS)
-        if error_name := trigger_fault("fsync_error"):
+        error_name = trigger_fault("fsync_error")
+        if path.suffix == ".entries":
+            error_name = error_name or trigger_fault("record_error")
+        # A full disk still flushes a file that nothing was written to.
+        if path.suffix in (".entries", ".protoblend-tmp", ".spare"):
+            error_name = error_name or trigger_fault("write_error")
+        if error_name:
             # Linux discards the dirty pages after a failed fsync.
             if is_segment and path.exists():
                 os.truncate(path, _synced_sizes.get(path, path.stat().st_size))

@@ -25,6 +25,7 @@ def disk(tmp_path):
     wal_path.parent.mkdir(parents=True)
     frame = (13 | 0x83 << 56).to_bytes(8, "little") + b"thirteen byte" + bytes(3)
     wal_path.write_bytes(frame * 100 + bytes(4096))
+    disk.has_member_started = True
     disk.advance(disk.record, renew_sentinels=True)
     return disk
 
@@ -109,6 +110,15 @@ def test_a_damaged_file_is_noticed(disk, path, damage):
 def test_a_disk_of_another_cluster_is_refused(disk):
     with pytest.raises(ConfigError, match="belongs to cluster cluster"):
         Disk(disk.directory, "restored").load()
+
+
+def test_the_checksum_does_not_cover_a_torn_write_that_the_member_will_cut_off(disk):
+    content = (disk.directory / WAL_PATH).read_bytes()
+    (disk.directory / WAL_PATH).write_bytes(content[:2400] + content[:240] + bytes(4096))
+    assert disk.load()[0] == "intact"
+    disk.advance(disk.record)
+    (disk.directory / WAL_PATH).write_bytes(content)
+    assert load_status(disk.directory) == "intact"
 
 
 def test_a_zeroed_sector_early_in_the_wal_is_noticed(disk):

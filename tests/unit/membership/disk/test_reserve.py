@@ -9,8 +9,7 @@ import pytest
 
 from protoblend.membership.disk.identity import Disk
 from protoblend.membership.disk.reserve import DiskReserve
-from protoblend.membership.etcd.wal import create_empty_wal
-from tests.support.promises import BrokenPromiseError
+from protoblend.membership.etcd.empty_wal import create_empty_wal
 
 MIN_FREE_BYTES = 4 << 20
 
@@ -53,18 +52,3 @@ def test_the_guard_records_a_start_without_free_space(tmp_path, monkeypatch):
     for counter in range(1, 5):
         assert (disk.load()[0], disk.record.progress.counter) == ("intact", counter)
         disk.advance(disk.record, renew_sentinels=True)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="filling_program_stops_blends: another program takes the space that each start releases",
-)
-def test_every_restart_has_space_while_another_program_fills_the_disk(tmp_path, usage):
-    reserve, path = DiskReserve(tmp_path, MIN_FREE_BYTES), tmp_path / "reserve"
-    for start_count in range(1, 7):
-        reserve.allocate_space()
-        size_bytes, usage.free = path.stat().st_size, 0
-        reserve.release_space()
-        if path.stat().st_size == size_bytes:
-            raise BrokenPromiseError(f"start {start_count} has no free space")

@@ -350,19 +350,12 @@ class Ingest:
     ) -> None:
         digest, highest_sequence = receipts[query.sequence], max(receipts)
         if classify_resend(digest, query.content.digest) is UploadOutcome.CONFLICT:
-            conflict = ProblemError(
+            raise ProblemError(
                 ErrorCode.SEQUENCE_CONFLICT,
                 f"sequence {query.sequence} of round {query.round} is committed with other content "
                 f"(digest {digest.hex()}); use a sequence above {highest_sequence}",
                 highest_sequence=highest_sequence,
             )
-            if self._follower.is_witnessed:
-                raise conflict
-            # This answer is final, like the receipt that it names.
-            self._waits.run_after(
-                self._follower.witness_entries, (), call, lambda _: call.fail(conflict)
-            )
-            return
         (self._created_uploads if is_new else self._duplicate_uploads).inc()
         self._send_receipt(call, messages.ReceiptReply(digest, highest_sequence, is_new))
 
@@ -370,16 +363,9 @@ class Ingest:
         self, call: SiteCall, reply: messages.ReceiptReply, start_time: float | None = None
     ) -> None:
         """Every receipt is sent here. `start_time` is the monotonic arrival of a new upload."""
-
-        def send_reply(_: None) -> None:
-            if start_time is not None:
-                self._acknowledgement_seconds.observe(time.monotonic() - start_time)
-            call.send_reply(reply)
-
-        if self._follower.is_witnessed:
-            send_reply(None)
-        else:
-            self._waits.run_after(self._follower.witness_entries, (), call, send_reply)
+        if start_time is not None:
+            self._acknowledgement_seconds.observe(time.monotonic() - start_time)
+        call.send_reply(reply)
 
     def _create_round_closed_error(self, round_number: int, receipts: _Receipts) -> ProblemError:
         open_round = self._follower.state.round

@@ -8,7 +8,6 @@ import msgspec
 from aiohttp import web
 
 from protoblend.config.node import NodeBundle
-from protoblend.membership.divergence import read_committed_position
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.node.state.delivery.blend_fetcher import BlendKey
 from protoblend.node.state.delivery.blend_source import BlendSource
@@ -19,8 +18,9 @@ from protoblend.node.state.views.summaries import Summarizer, SummaryRequest
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.log_quorum import WitnessRequest
+from protoblend.replication.level_4 import WitnessRequest, answer_witness_request
 from protoblend.replication.node_client import format_node_path
+from protoblend.replication.record_log import RecordRequest
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest
 from protoblend.replication.segment_copy import RangeRequest, read_segment_range
 
@@ -62,11 +62,10 @@ def create_node_routes(
         create_route("measure-blends", int, fleet.measurer.measure_sites),
         create_route("summarize-uploads", SummaryRequest, summarizer.summarize_own_uploads),
     ]
-    if quorum := follower.quorum:
-        read_position = functools.partial(read_committed_position, bundle.data_directory)
+    if log := follower.record_log:
+        answer_witness = functools.partial(answer_witness_request, config.node.name)
         routes += [
-            create_route("read-committed-position", int, read_position),
-            create_route("witness-log", WitnessRequest, quorum.answer_request),
-            create_route("read-published-log", int, quorum.get_published_log),
+            create_route("exchange-record", RecordRequest, log.answer_request),
+            create_route("witness-log", WitnessRequest, answer_witness),
         ]
     return routes

@@ -1,0 +1,142 @@
+"""Keeps an aggregator's commit record on its disk, and lets it vote while that disk is trusted."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar, TypeVarTuple
+
+from protoblend.commit_log.record.chain import NULL_POSITION
+from protoblend.commit_log.record.files import RecordFiles
+from protoblend.commit_log.snapshots import iterate_state_chunks
+from protoblend.protocol.errors import ProblemError
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.payload_writer import write_local_payload
+from protoblend.replication.replica import Replica
+from protoblend.storage.parts import find_fallback_checkpoint
+from protoblend.storage.segments import SegmentKey
+
+_Arguments = TypeVarTuple("_Arguments")
+_Result = TypeVar("_Result")
+
+_IDLE_SECONDS = 10.0
+
+
+class RecordWriter:
+    """Invariant: a checkpoint and the files on this disk have every entry that it has voted for."""
+
+    def __init__(self, data_directory: Path, follower: LogFollower, replica: Replica) -> None:
+        assert follower.record_log is not None
+        # Why the last write failed, or None if it succeeded.
+        self.failure: str | None = None
+        # Whether the files continue the record in memory.
+        self._is_open = False
+        self._files = RecordFiles(data_directory)
+        self._record, self._signal = follower.record_log.record, follower.record_log.signal
+        self._follower = follower
+        self._replica = replica
+        self._executor = ThreadPoolExecutor(1, "record-writer")
+        self._lock = asyncio.Lock()
+
+    @property
+    def location(self) -> int:
+        """The end of the fsynced files, which a later `open_files` may require."""
+        return self._files.location if self._is_open else 0
+
+    @property
+    def disk_id(self) -> str | None:
+        """The identifier under which this disk votes, if it does."""
+        return self._record.disk_id
+
+    async def open_files(self, min_location: int) -> str | None:
+        """Load the record unless it is open, or return why it may have lost a vote."""
+        if self._is_open:
+            return None
+        async with self._lock:
+            stored = await self._run(self._files.load, min_location)
+            if stored.damage is None:
+                self._record.replace_chain(*stored[:-1])
+                self._is_open = True
+            return stored.damage
+
+    async def create_files(self) -> None:
+        """Start an empty record, for a disk that has been admitted under a new identifier."""
+        self.close_files()
+        async with self._lock:
+            await self._run(self._files.delete_files)
+            self._record.durable_index, self._is_open = -1, True
+
+    def close_files(self) -> None:
+        self._record.disk_id, self._is_open = None, False
+
+    def start_voting(self, disk_id: str) -> None:
+        if self._is_open:
+            self._record.disk_id = disk_id
+            self._signal.notify()
+
+    def stop_voting(self) -> None:
+        self._record.disk_id = None
+
+    async def is_unchanged(self) -> bool:
+        return not self._is_open or await self._run(self._files.is_unchanged)
+
+    async def write_entries(self) -> None:
+        """Wait for new entries, and store all of them with one fsync."""
+        while not self._has_new_entries():
+            await self._signal.wait(_IDLE_SECONDS)
+        try:
+            await self._write_frame()
+        except (OSError, ProblemError) as error:
+            self.failure = f"this node cannot write its commit record: {error}"
+            raise
+        self.failure = None
+
+    async def _write_frame(self) -> None:
+        record, checkpoint_index = self._record, None
+        if record.durable_index < record.chain.base_index:
+            checkpoint_index = await self._store_checkpoint()
+        async with self._lock:
+            index = record.durable_index if checkpoint_index is None else checkpoint_index
+            chain = record.chain
+            if self._has_new_entries() and chain.base_index <= index <= chain.last_index:
+                end = chain.get_position(chain.last_index)
+                await self._run(self._files.append_frame, record.create_frame(checkpoint_index))
+                record.set_durable(end)
+                self._signal.notify()
+
+    async def delete_expired_files(self) -> None:
+        """Other nodes may need what is in memory, and `recover` what follows this checkpoint."""
+        base_index = self._record.chain.base_index
+        expired_number = await self._run(self._files.find_expired_number, base_index)
+        if self.disk_id and expired_number:
+            last_index = min(await self._find_checkpoint_index(), base_index)
+            async with self._lock:
+                if self.disk_id:
+                    await self._run(self._files.delete_expired_files, last_index)
+
+    def _has_new_entries(self) -> bool:
+        record = self._record
+        if record.disk_id is None or record.chain.contains_position(NULL_POSITION):
+            return False
+        return record.durable_index < record.chain.last_index
+
+    async def _store_checkpoint(self) -> int:
+        """Return the index of a checkpoint on this disk from which the record can continue."""
+        # The founding has stored the initial state on a majority.
+        index = self._record.chain.base_index and await self._find_checkpoint_index()
+        if self._record.chain.base_index <= index <= self._record.confirmed_index:
+            return index
+        index, chunks = self._follower.applied_index, iterate_state_chunks(self._follower.state)
+        await write_local_payload(self._replica, SegmentKey("checkpoint", index), chunks)
+        return index
+
+    async def _find_checkpoint_index(self) -> int:
+        found = await self._replica.run_read(lambda: find_fallback_checkpoint(self._replica.store))
+        return found.log_index if found else 0
+
+    async def _run(
+        self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
+    ) -> _Result:
+        return await asyncio.get_running_loop().run_in_executor(
+            self._executor, function, *arguments
+        )
