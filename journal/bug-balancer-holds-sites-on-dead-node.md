@@ -31,4 +31,4 @@ wait for another. The agent and `run_round` poll at once, so only a program that
 | `Connection: close` with each receipt | Not tried. It costs a handshake for each upload, also under overload |
 | `shutdown-sessions` only if a check times out | Not tried. The option applies to every failed check, so it would take a second tier of proxies |
 
-`tests/faults/test_released_site_behind_balancer.py` is expected to fail.
+Its test went when sites of 0.3.0 became [unsupported](oldest-supported-release.md).

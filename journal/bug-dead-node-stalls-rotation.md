@@ -1,5 +1,7 @@
 # A node that dies during a key rotation stalls it for 180 s
 
+This entry describes release 0.3.1. [certificate-delivery.md](certificate-delivery.md) supersedes its open cases and tests.
+
 **Found by** an independent test of the operator's commands, at least three times. `secrets rotate nodes` waited 180 s,
 named the node and exited 1. The repeated command succeeded. The old keys work until then.
 

@@ -1,5 +1,7 @@
 # A rotation during a stalled removal counts as that removal's rotation
 
+This entry describes release 0.3.1. [oldest-supported-release.md](oldest-supported-release.md) supersedes its open cases and tests.
+
 **Found by** an independent test of removals. `nodes remove node3` stalled and was interrupted, `secrets rotate nodes` gave
 node3 new keys, and then the removal finished. The repeated command failed before its rotation. `status --check` passed,
 while etcd accepted node3's key.

@@ -1,5 +1,7 @@
 # Renewals and new bundles under a fast clock were not valid yet
 
+This entry describes release 0.3.1. [key-epochs.md](key-epochs.md) supersedes its open cases and tests.
+
 **Found by** an independent reading of the operator's commands. On a machine whose clock was 30 days fast, `certificates renew`,
 `nodes add` and `nodes set-public-url` succeeded, and wrote certificates that started 23 days later.
 

@@ -1,5 +1,7 @@
 # A clock over 7 days fast could rotate the keys of nodes of 0.3.0
 
+This entry describes release 0.3.1. [oldest-supported-release.md](oldest-supported-release.md) supersedes its open cases and tests.
+
 **Found by** a reading of the check that refuses such a clock, and reproduced with a real node of 0.3.0. The rotation began to
 install certificates that were not valid yet.
 

@@ -1,5 +1,7 @@
 # A rotation under a fast clock locked out commands and sites
 
+This entry describes release 0.3.1. [key-epochs.md](key-epochs.md) supersedes its open cases and tests.
+
 **Found by** an independent test that ran `secrets rotate nodes` on a machine whose clock was 30 days fast. It succeeded,
 and every later command failed with "certificate is not yet valid".
 

@@ -1,5 +1,7 @@
 # A new site sent its token to a server with a replaced key
 
+This entry describes release 0.3.1. [key-epochs.md](key-epochs.md) supersedes its open cases and tests.
+
 **Found.** The design of the [certificate cutoff](certificate-cutoff.md) left this gap.
 
 **Cause.** A site learned the cutoff time only from a real node.

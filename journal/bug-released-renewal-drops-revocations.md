@@ -1,5 +1,7 @@
 # A renewal with 0.3.0 drops the names that revoke certificates
 
+This entry describes release 0.3.1. [oldest-supported-release.md](oldest-supported-release.md) supersedes its open cases and tests.
+
 **Found by** a reading of [the fix that added them](bug-rotation-keeps-future-certificate.md), and reproduced with a real node and
 the command of 0.3.0. A site with an older `ca.pem`, which first met the node after that renewal, sent its token to a replaced key.
 

@@ -1,5 +1,7 @@
 # A renewal after a failed key rotation stopped a node
 
+This entry describes release 0.3.1. [certificate-delivery.md](certificate-delivery.md) supersedes its open cases and tests.
+
 **Found by** an independent test of the operator's tools. After the printed certificates were copied,
 one node's etcd member exited with "private key does not match public key".
 

@@ -1,5 +1,7 @@
 # A renewal told the operator to overwrite their own certificate
 
+This entry describes release 0.3.1. [certificate-delivery.md](certificate-delivery.md) supersedes its open cases and tests.
+
 **Found by** an independent test of [an earlier fix](bug-certificate-path-blocks-rotation.md). After the
 printed `server.pem` was copied to its path under `[files]`, the node could not start.
 

@@ -1,5 +1,7 @@
 # A restore reinstalled a certificate that had been replaced after the backup
 
+This entry describes release 0.3.1. [certificate-delivery.md](certificate-delivery.md) supersedes its open cases and tests.
+
 **Found by** an independent test of [an earlier fix](bug-restore-drops-own-certificate.md). The cluster had
 returned to the generated CA, and its sites refused the restored nodes.
 

@@ -1,5 +1,7 @@
 # A rotation of the old cluster makes sites refuse the new one
 
+This entry describes release 0.3.1. [key-epochs.md](key-epochs.md) supersedes its open cases and tests.
+
 **Found by** an independent review of moves with `restore --host`, and reproduced with two real clusters and the SDK.
 
 **Cause.** Both clusters have one CA, and a cutoff time applies to all of its certificates.

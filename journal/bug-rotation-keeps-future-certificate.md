@@ -1,5 +1,7 @@
 # A rotation under a slow clock left the replaced certificates valid
 
+This entry describes release 0.3.1. [key-epochs.md](key-epochs.md) supersedes its open cases and tests.
+
 **Found by** an independent test of the fixes for wrong clocks. With the operator's clock behind the
 time at which the certificates had been issued, `secrets rotate nodes` succeeded, but a site still sent
 its token to a replaced key.

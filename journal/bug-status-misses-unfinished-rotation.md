@@ -1,5 +1,7 @@
 # `status --check` passed during an unfinished rotation
 
+This entry describes release 0.3.1. [oldest-supported-release.md](oldest-supported-release.md) supersedes its open cases and tests.
+
 **Found by** an independent test of key rotation, with nodes of 0.3.0 and through a load balancer.
 
 **Cause.** The status of 0.3.0 lacks the field. Of the answers through a balancer, only one was kept.

@@ -34,6 +34,12 @@ Refusing root would break the usual renewal hook. Changing the owner after the c
 its key. So each file of a cluster directory gets its owner before the rename. Backups and exports do not, because their directory's
 owner may be anyone.
 
+## A certificate that was replaced by hand
+
+[No order of the directories](bug-restore-reinstalls-withdrawn-certificate.md) tells a restore which of two certificates is the later.
+So `install` and `restore` now write the fingerprint of what they installed into the bundle. A different certificate there is a
+replacement, with the same effect as a recorded one. A replacement on the node's machine still changes no file that a restore reads.
+
 ## A node that dies during a rotation
 
 [Both earlier fixes](bug-dead-node-stalls-rotation.md) reacted to the first silence, which a restart also causes. A node that stays

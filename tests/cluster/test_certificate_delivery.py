@@ -1,8 +1,11 @@
 """Renewals and installations on nodes that run on other machines than the command."""
 
+import asyncio
 import dataclasses
+import re
 import ssl
 import subprocess
+import sys
 import time
 
 import pytest
@@ -10,7 +13,9 @@ from msgspec.structs import replace
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning import certificates
+from protoblend.admin.provisioning.bundles import update_cluster
 from protoblend.admin.provisioning.handshakes import fetch_served_certificate
+from protoblend.admin.provisioning.ports import allocate_ports
 from protoblend.admin.provisioning.renewal import renew_certificates
 from protoblend.config.ca_signatures import sign_certificate_change
 from protoblend.config.cluster import load_cluster
@@ -21,7 +26,9 @@ from tests.cluster.test_directory_copies import copy_directory
 from tests.cluster.test_refused_keys import read_key_files, renew_and_distribute
 from tests.support.certificates import DAY_SECONDS, is_token_sent
 from tests.support.cluster import create_own_certificate, run_cli, run_cli_json
+from tests.support.credentials import list_open_ports
 from tests.support.operations import enroll_sites, run_round
+from tests.support.released import ROOT
 
 
 def list_served(cluster):
@@ -51,6 +58,23 @@ def test_an_outdated_directory_renews_the_keys_that_the_nodes_have(start_cluster
     assert read_key_files(outdated.directory) == outdated_files
     assert read_key_files(current.directory) == read_key_files(machines.directory)
     run_cli("status", "--check", "--cluster", outdated.directory)
+
+
+def test_a_bundle_from_behind_a_balancer_follows_another_directorys_rotation(
+    start_cluster, tmp_path
+):
+    machines = start_cluster(1, 1)
+    url = machines.cluster.urls[0]
+    nodes = [
+        replace(node, port=allocate_ports(4), public_url=url) for node in machines.cluster.nodes
+    ]
+    outdated = update_cluster(copy_directory(machines, tmp_path / "outdated"), nodes=nodes)
+    run_cli("secrets", "rotate", "nodes", "--cluster", machines.directory)
+    option = "--cluster", outdated.directory
+    run_cli("nodes", "add", "--worker", "--host", f"127.0.0.1:{allocate_ports(4)}", *option)
+    assert len(list_open_ports(machines.cluster, outdated.directory / "worker2")) == 4
+    assert asyncio.run(is_token_sent(outdated.directory / "worker2", machines.cluster.ca_path))
+    assert "--files-only" in run_cli("certificates", "renew", *option, expected_status=1).stderr
 
 
 def test_a_command_fails_unless_every_node_serves_its_certificate(start_cluster, tmp_path):
@@ -135,6 +159,18 @@ async def test_a_node_takes_only_a_signed_and_usable_change(start_cluster, tmp_p
             with pytest.raises(ProblemError, match=message):
                 await admin.change_certificates(node, replace(change, ca_signature=signature))
     assert read_key_files(local.directory) == expected
+
+
+def test_the_health_check_of_compose_passes_with_an_own_certificate(start_cluster, tmp_path):
+    local = start_cluster(1)
+    options = format_options(*create_own_certificate(tmp_path / "own", "127.0.0.1"))
+    run_cli("certificates", "install", *options, "--cluster", local.directory)
+    text = (ROOT / "deploy/compose.yaml").read_text()
+    program = " ".join(re.search(r"- >-\n((?: {8}.*\n)+)", text)[1].split())
+    program = program.replace("https://localhost:7443", local.cluster.urls[0])
+    subprocess.run([sys.executable, "-c", program], check=True)
+    local.stop()
+    assert subprocess.run([sys.executable, "-c", program], capture_output=True).returncode == 1
 
 
 def issue_with_openssl(directory, name, issuer, *extensions):

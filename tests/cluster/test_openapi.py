@@ -10,8 +10,11 @@ import schemathesis
 from schemathesis.checks import not_a_server_error
 from schemathesis.specs.openapi import checks
 
+from protoblend.admin.provisioning.certificates import load_authority
+from protoblend.config.ca_signatures import sign_certificate_change
 from protoblend.node.state.routes.openapi import OPERATIONS
 from protoblend.protocol import limits
+from protoblend.protocol.admin import CertificateChange
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.identifiers import IDENTIFIER_PATTERN
 from tests.support.api_client import MSGPACK, ApiClient, create_upload_body
@@ -93,6 +96,7 @@ def test_a_successful_response_conforms(api, schema, name):
     operation = schema.find_operation_by_id(name)
     round_number = api.get_open_round() if name == "put_upload" else 1
     values = {"site_id": SITE_ID, "round": round_number, "sequence": 0, "category": "silent"}
+    values["pin_id"] = "backup"
     bodies = {
         "put_upload": create_upload_body(),
         "define_space": {"space": "a", "subject": "encoder", "value": "b"},
@@ -100,8 +104,14 @@ def test_a_successful_response_conforms(api, schema, name):
         "add_operator": {"name": "analyst", "role": "viewer"},
         "delete_sites": {"site_ids": [api.enroll_site()]},
         "rotate_admin_token": {"token": api.cluster.admin_token},
+        "reserve_start_time": {"start_time": 1},
         "read_records": {"key": ["uploads", 1], "digests": []},
     }
+    if name == "change_certificates":
+        key, cluster_id = load_authority(api.cluster.directory).key, api.cluster.config.cluster_id
+        key_id = api.call_admin("GET", "/v1/admin/secrets/node")["key_id"]
+        signature = sign_certificate_change(key, cluster_id, key_id, CertificateChange())
+        bodies[name] = {"ca_signature": signature}
     if name == "remove_operator":
         values["name"] = "leaver"
         api.call_admin("POST", "/v1/admin/operators", {"name": "leaver", "role": "viewer"})

@@ -123,4 +123,4 @@ def print_delivery(cluster: "Cluster", served_names: list[str], paths: list[Path
         print_line("Copy each file into its node's bundle on that machine.")
         print_line("If [files] in node.toml has moved that file, copy it to that path.")
         if not served_names:
-            print_line("Until then no node has the new certificates. It loads them by itself.")
+            print_line("Until then the nodes serve their old certificates. They need no restart.")

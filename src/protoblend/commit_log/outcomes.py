@@ -133,11 +133,6 @@ class Period(msgspec.Struct, frozen=True, array_like=True):
             round_count=self.round_count
         )
 
-    def drop_accuracy(self) -> "Period":
-        """Return the period without the fields of feature level 3."""
-        cohorts = tuple((key, values[:_LEVEL_2_FIELD_COUNT]) for key, values in self.cohorts)
-        return msgspec.structs.replace(self, cohorts=cohorts)
-
 
 class Shortlists(msgspec.Struct, frozen=True):
     """The sites that the report names, from the fleet of the last day."""

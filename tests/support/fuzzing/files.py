@@ -28,7 +28,12 @@ from protoblend.node.state.views.absent_sites import AbsentSites
 from protoblend.node.state.views.cache_file import CacheFile
 from protoblend.node.state.views.dashboard.activity import SavedActivity
 from protoblend.protocol import limits
-from protoblend.protocol.certificates import format_cutoff_name, parse_cutoff_name
+from protoblend.protocol.certificates import (
+    format_cutoff_name,
+    format_withdrawal_name,
+    parse_cutoff_name,
+    parse_withdrawal_names,
+)
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.label_table import LabelOptions
 from protoblend.site.encoder import create_encoder
@@ -259,6 +264,13 @@ def check_issued_file(content):
     return True
 
 
+def check_withdrawal_name(content):
+    name = content.decode(errors="replace")
+    fingerprints = parse_withdrawal_names([name])
+    assert [format_withdrawal_name(item) for item in fingerprints] in ([], [name])
+    return bool(fingerprints)
+
+
 def check_replacements_file(content):
     with open_memory_file(content) as path:
         try:
@@ -289,6 +301,9 @@ TARGETS = {
     ),
     "replacements-file": Target([REPLACEMENTS], check_replacements_file, 300),
     "issued-file": Target([b"start_times = [1799431653, 1799431654]\n"], check_issued_file, 300),
+    "withdrawal-name": Target(
+        [format_withdrawal_name("0f" * 32).encode()], check_withdrawal_name, 1000
+    ),
     "cutoff-file": Target([b'[times]\n"protoblend CA 1" = 1799431653\n'], check_cutoff_file, 300),
     "agent-input": Target(AGENT_INPUTS, check_agent_input),
     "site-state": create_site_state_target(),

@@ -106,11 +106,10 @@ class Summarizer:
         round_number: int,
         index: ReceiptIndex,
         is_requested: NDArray[np.bool_],
-        feature_level: int,
     ) -> list[Summaries]:
         """Summarize the requested rows of the round's index, except those of lost uploads."""
         parts: list[Summaries] = []
-        if feature_level >= 3 and np.count_nonzero(is_requested) > _MAX_LOCAL_ROW_COUNT:
+        if np.count_nonzero(is_requested) > _MAX_LOCAL_ROW_COUNT:
             request = SummaryRequest(round_number, np.packbits(is_requested).tobytes())
             responses = await self._live_nodes.call_all(
                 "summarize-uploads", request, list[Summaries], _NODE_TIMEOUT_SECONDS

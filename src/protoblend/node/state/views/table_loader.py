@@ -100,7 +100,7 @@ class TableLoader:
             index = await self._results.load_index(round_number)
             changes = await asyncio.to_thread(self._find_changes, round_number, sites, index)
             parts = await self._summarizer.collect_summaries(
-                round_number, index, changes.is_changed, state.feature_level
+                round_number, index, changes.is_changed
             )
             absent_parts = await self._summarize_absent_sites(sites, changes.outdated_rows)
             first_recent_round = find_first_recent_round(self._follower.state, round_number)

@@ -101,19 +101,15 @@ async def test_an_updated_table_gives_the_summary_of_a_fresh_one():
             assert np.array_equal(table.is_recent, fresh_table.is_recent)
 
 
-@pytest.mark.parametrize(("feature_level", "expected_share"), [(3, 2 / 3), (2, 1)])
-async def test_nodes_share_a_large_request_and_the_caller_covers_a_missing_one(
-    feature_level, expected_share
-):
+async def test_nodes_share_a_large_request_and_the_caller_covers_a_missing_one():
     cluster, uploads = MemoryCluster(), {f"site-{n}": BUSES[f"bus-{n % 30}"] for n in range(9000)}
     cluster.enroll_sites(uploads)
     other_node = cluster.start_node(get_shard_map(frozenset("abc")).select_shards("b"))
     node = cluster.start_node(other_nodes=[other_node])
     number = cluster.run_round(uploads)
-    cluster.state.feature_level = feature_level
     table = await node.tables.load_table(number)
     assert node.read_count + other_node.read_count == len(uploads)
-    assert node.read_count / len(uploads) == pytest.approx(expected_share, abs=0.05)
+    assert node.read_count / len(uploads) == pytest.approx(2 / 3, abs=0.05)
     gains = table.summaries["gain"][table.find_rows(uploads)]
     assert gains.tolist() == [n % 30 / 100 for n in range(9000)]
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from protoblend.commit_log.commands import FEATURE_LEVEL_0_4_0, RecordOutcomes, RecordReport
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_4_0, RecordReport
 from protoblend.commit_log.outcomes import Period, Shortlists
 from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.views.report.estimates import GainEstimator
@@ -44,7 +44,7 @@ class OutcomeRecorder:
 
     async def record_outcomes(self) -> None:
         state = self._follower.state
-        if state.feature_level < RecordOutcomes.feature_level or not self._is_responsible():
+        if state.feature_level < RecordReport.feature_level or not self._is_responsible():
             return
         first_round = max(state.outcomes.newest_round + 1, state.oldest_upload_round)
         for number in range(max(first_round, state.round - _MAX_BACKLOG_ROUND_COUNT), state.round):
@@ -57,9 +57,7 @@ class OutcomeRecorder:
                 command = await self.create_command(number, closed.closed_at)
                 await self._follower.submit_or_raise(command)
 
-    async def create_command(
-        self, round_number: int, closed_at: float
-    ) -> RecordOutcomes | RecordReport:
+    async def create_command(self, round_number: int, closed_at: float) -> RecordReport:
         state, previous = self._follower.state, self._previous_table
         stored = state.outcomes.get_shortlists()
         period = state.outcomes.rounds[-1] if state.outcomes.rounds else None
@@ -91,13 +89,11 @@ def summarize_round(
     stored: Shortlists | None = None,
     stored_period: Period | None = None,
     revision: int = 0,
-) -> RecordOutcomes | RecordReport:
+) -> RecordReport:
     """`previous`, `stored` and `stored_period` are those of the last summarized round."""
     period = build_period(table, closed_at, feature_level, previous, stored_period)
     shortlists = build_shortlists(table, previous or table, stored or Shortlists())
     if feature_level >= FEATURE_LEVEL_0_4_0:
         groups = GainEstimator(table, group_sites(table)[1]).list_label_groups()
         shortlists = msgspec.structs.replace(shortlists, label_groups=groups, revision=revision)
-    if feature_level < RecordReport.feature_level:
-        return RecordOutcomes(period=period.drop_accuracy(), visits=shortlists.visits)
     return RecordReport(period=period, shortlists=shortlists)

@@ -6,7 +6,7 @@ import random
 import msgspec
 import pytest
 
-from protoblend.commit_log.commands import decode_command, encode_command
+from protoblend.commit_log.commands import RecordOutcomes, decode_command, encode_command
 from protoblend.commit_log.outcomes import (
     DAY_SECONDS,
     MAX_COHORT_COUNT,
@@ -186,13 +186,16 @@ def test_a_large_change_within_a_wide_margin_is_not_steady():
     assert build_report(periods, Shortlists(), 0).fleet.trend == "unknown"
 
 
-def test_level_2_stores_no_new_field_and_its_history_merges_with_level_3():
+def test_a_stored_history_of_level_2_merges_with_level_3():
     history, table = OutcomeHistory(), create_table([create_site_upload("bus", gain=1, error=3)])
 
     def add_rounds(numbers, feature_level):
         for number in numbers:
-            command = summarize_round(table._replace(round=number), float(number), feature_level)
-            assert command.feature_level == feature_level
+            command = summarize_round(table._replace(round=number), float(number), 3)
+            if feature_level == 2:
+                cohorts = tuple((key, values[:12]) for key, values in command.period.cohorts)
+                period = msgspec.structs.replace(command.period, cohorts=cohorts)
+                command = RecordOutcomes(period=period, visits=command.shortlists.visits)
             history.add_round(*msgspec.structs.astuple(decode_command(encode_command(command)))[:2])
 
     add_rounds(range(1, 41), 2)
