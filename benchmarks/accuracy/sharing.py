@@ -39,6 +39,7 @@ DEFAULT_CACHE_DIRECTORY = Path(__file__).parents[2] / "build" / "accuracy" / "bl
 LABELLINGS = ("0", "3", "10", "30", "100", "30 low")
 PEER_CONDITIONS = {"same room": "plain", "other room": "other_room"}
 SCENARIO_NAMES = tuple(name for name in SCENARIOS if name != "large")
+MAX_HARMED_FRACTION = 0.05
 # A count is wrong if its error exceeds this, in a room whose count never exceeds the second value.
 MAX_OK_ERROR, SMALL_ROOM_CAPACITY = 3, 10
 FIGURE_NAMES = ("none", "peer", "harmed %", "ok %", "wrong ok %", "ok coverage", "other coverage")

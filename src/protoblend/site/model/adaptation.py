@@ -28,7 +28,7 @@ from protoblend.site.model.curve import (
     move_means,
 )
 from protoblend.site.model.empty_room import EmptyRoom, estimate_vacancy_log_odds, find_empty_room
-from protoblend.site.model.filtering import INTERVAL_TAIL_SHARE, estimate_change_rate, smooth_runs
+from protoblend.site.model.filtering import estimate_change_rate, smooth_runs
 from protoblend.site.model.labelled import ScaledSite
 from protoblend.site.model.noise import Metric, Scatter
 from protoblend.site.model.parameters import Parameters
@@ -55,10 +55,6 @@ class Adaptation(NamedTuple):
     # See `LabelledCurve`.
     min_known_count: int = 0
     empty_room: EmptyRoom | None = None
-    # Fitted without the blend, and the `[class]` weights of its logits.
-    local: tuple[Discriminant, Floats] | None = None
-    # In counts: how far each interval is extended below and above.
-    interval_margins: tuple[int, int] = (0, 0)
 
 
 def fit_without_rows(site: ScaledSite, parameters: Parameters) -> Adaptation:
@@ -72,8 +68,11 @@ def fit_without_rows(site: ScaledSite, parameters: Parameters) -> Adaptation:
     return Adaptation(discriminant, curve.prior, deviations, change_rate, curve.min_known_count)
 
 
-def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Adaptation:
-    """`rows` are whole runs, in time order."""
+def adapt_to_rows(
+    sites: list[ScaledSite], rows: Floats, parameters: Parameters
+) -> list[Adaptation]:
+    """`rows` are whole runs, in time order. The `sites` differ only in their metric."""
+    site = sites[0]
     metric = site.estimate_metric(_add_differences(site.occupied_scatter, rows, parameters))
     curve = site.estimate_curve(metric)
     empty_room, is_empty = find_empty_room(rows, curve, metric, site, parameters)
@@ -90,24 +89,18 @@ def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Ada
     scatter = scatter.add_rows(residuals[~sample.is_empty], parameters.residual_weight)
     del residuals
 
-    def fit_site(site: ScaledSite) -> tuple[Adaptation, Floats]:
+    def fit_site(site: ScaledSite) -> Adaptation:
         metric = site.estimate_metric(scatter)
-        return _fit_curve(site.estimate_curve(metric), metric, sample, parameters)
+        adaptation, _ = _fit_curve(site.estimate_curve(metric), metric, sample, parameters)
+        deviations = adaptation.count_deviations
+        if empty_room:
+            deviations[0] = 0
+            # If the quiet rows are occupied, a curve without labels is misplaced by their count.
+            shares = np.where(np.arange(len(deviations)), curve.label_deficit, 1)
+            deviations = np.hypot(deviations, shares * empty_room.alternative_count)
+        return adaptation._replace(count_deviations=deviations, empty_room=empty_room)
 
-    weights = site.compute_local_weights()
-    local = (fit_site(site.remove_blend())[0].discriminant, weights) if weights.any() else None
-    adaptation, posteriors = fit_site(site)
-    deviations = adaptation.count_deviations
-    if len(np.unique(site.own_labels)) > 1 and (unlimited_site := site.remove_gain_limit()):
-        # The counts assume a nearly constant gain, so the interval also covers a fit that does not.
-        margins = _compute_interval_margins(posteriors, fit_site(unlimited_site)[1])
-        adaptation = adaptation._replace(interval_margins=margins)
-    if empty_room:
-        deviations[0] = 0
-        # If the quiet rows are occupied, a curve without labels is misplaced by their count.
-        shares = np.where(np.arange(len(deviations)), curve.label_deficit, 1)
-        deviations = np.hypot(deviations, shares * empty_room.alternative_count)
-    return adaptation._replace(count_deviations=deviations, empty_room=empty_room, local=local)
+    return [*map(fit_site, sites)]
 
 
 def _fit_curve(
@@ -133,19 +126,6 @@ def _fit_curve(
         discriminant, curve.prior, deviations, change_rate, curve.min_known_count
     )
     return adaptation, posteriors
-
-
-def _compute_interval_margins(posteriors: Floats, other_posteriors: Floats) -> tuple[int, int]:
-    """Return how much farther below and above the counts `other_posteriors` put the bounds."""
-    counts = (posteriors.cumsum(axis=1) < 0.5).sum(axis=1)
-    errors = (np.arange(posteriors.shape[1]) - counts[:, None]).ravel()
-    order = errors.argsort()
-    ranks = len(counts) * np.array([INTERVAL_TAIL_SHARE, 1 - INTERVAL_TAIL_SHARE])
-    (low, high), (other_low, other_high) = (
-        errors[order[weights.ravel()[order].cumsum().searchsorted(ranks)]].tolist()
-        for weights in (posteriors, other_posteriors)
-    )
-    return max(low - other_low, 0), max(other_high - high, 0)
 
 
 def _assign_rows(

@@ -15,6 +15,8 @@ _MOVE_RATIO = 0.9
 # The occupancy varies if consecutive runs differ by this much. White noise gives 2 / RUN_LENGTH.
 _MIN_VARIATION_RATIO = 0.2
 MOVE_ROW_COUNT = 12 * RUN_LENGTH
+# The mean of this many rows that are nearest to the labelled curve counts as one more run.
+_VISIT_ROW_COUNT = 4
 # One feature adds at most this much to a mean squared difference, relative to its noise.
 _MAX_FEATURE_RATIO = 25.0
 # With fewer features, another count cannot be told from another signal.
@@ -66,6 +68,12 @@ def is_other_room(
         extent = compute_squared_distances(means, means).max() / means.shape[1]
         along = np.square(offsets[:, is_typical] - residuals).mean(axis=1)
         min_distance = min_distance + np.maximum(extent, along)
+    elif not has_empty_label:
+        # Every run may mix short visits with the empty room, which is far from the labelled curve.
+        offsets = ((rows - origin) / deviations)[:, is_typical]
+        residuals = remove_directions(offsets, directions[:, is_typical])
+        nearest = np.square(residuals).sum(axis=1).argsort()[:_VISIT_ROW_COUNT]
+        distances = np.append(distances, np.square(residuals[nearest].mean(axis=0)).mean())
     return bool((distances > min_distance).all())
 
 

@@ -20,6 +20,8 @@ _MAX_ODDS = 1000.0
 # Tempered likelihoods hide small changes, so the prediction must win by this margin in each row.
 _ODDS_DECAY = 0.85
 INTERVAL_TAIL_SHARE = 0.1
+# A median this far from its class still rounds to it.
+MAX_MEDIAN_OFFSET = 0.499
 _INTERVAL_QUANTILES = np.array([INTERVAL_TAIL_SHARE, 1 - INTERVAL_TAIL_SHARE])[:, None, None]
 
 
@@ -56,11 +58,11 @@ def filter_likelihoods(
         odds *= decay * (prediction @ likelihood) / (prior @ likelihood)
         belief ~ prediction * likelihood ** history_weight
 
-    The odds are the last item of `belief`. One of another size starts a new sequence.
+    The odds are the last item of `belief`.
     """
     if transitions is None:
-        return normalize_rows(likelihoods * prior), np.empty(0)
-    belief, odds = (belief[:-1], float(belief[-1])) if len(belief) == len(prior) + 1 else (prior, 1)
+        return normalize_rows(likelihoods * prior), np.append(prior, 1)
+    belief, odds = belief[:-1], float(belief[-1])
     ratios = np.ascontiguousarray(likelihoods / (likelihoods @ prior)[:, None])
     predictions, row_odds = np.empty_like(ratios), []
     for prediction, ratio, evidence in zip(
@@ -75,26 +77,36 @@ def filter_likelihoods(
     return normalize_rows(posteriors), np.concatenate([belief, [odds]])
 
 
-def build_error_kernels(count_deviations: Floats, may_be_empty: Booleans) -> Floats:
+def build_error_kernels(
+    count_deviations: Floats, may_be_empty: Booleans, may_be_full: bool
+) -> Floats:
     """Return the `[bound, class, count]` cumulative distributions of the true count.
 
     For the classes of `may_be_empty`, the lower bound assigns the probability below 0 to count 0.
+    With `may_be_full`, the upper bound assigns that above the last class to the last class.
     """
     size = len(count_deviations)
-    errors = (np.arange(-size, size) - np.arange(size)[:, None]) / (
-        count_deviations[:, None] + 1e-6
-    )
-    logits = -np.square(errors) / 2
-    upper = compute_softmax(logits[:, size:]).cumsum(axis=1)
-    lower = compute_softmax(logits).cumsum(axis=1)[:, size:]
-    return np.array([np.where(may_be_empty[:, None], lower, upper), upper])
+    errors = np.arange(-size, 2 * size) - np.arange(size)[:, None]
+    logits = -np.square(errors / (count_deviations[:, None] + 1e-6)) / 2
+    truncated = compute_softmax(logits[:, size:-size]).cumsum(axis=1)
+    lower = compute_softmax(logits[:, :-size]).cumsum(axis=1)[:, size:]
+    upper = compute_softmax(logits[:, size:]).cumsum(axis=1)[:, :size]
+    lower = np.where(may_be_empty[:, None], lower, truncated)
+    return np.array([lower, upper if may_be_full else truncated])
 
 
-def summarize_posteriors(posteriors: Floats, error_kernels: Floats) -> Integers:
-    """Return the `[3, row]` medians, which minimize the absolute error, and interval bounds."""
-    counts = (posteriors.cumsum(axis=1) < 0.5).sum(axis=1)
-    low, high = (posteriors @ error_kernels < _INTERVAL_QUANTILES).sum(axis=2)
-    return np.array([counts, np.minimum(low, counts), np.maximum(high, counts)])
+def compute_medians(posteriors: Floats) -> Floats:
+    """Return each row's median, interpolated within its class. It minimizes the error."""
+    sums = posteriors.cumsum(axis=1)
+    counts = (sums < 0.5).sum(axis=1)
+    indices = np.arange(len(counts)), counts
+    offsets = 0.5 - (sums[indices] - 0.5) / posteriors[indices]
+    return np.asarray(counts + np.clip(offsets, -MAX_MEDIAN_OFFSET, MAX_MEDIAN_OFFSET))
+
+
+def find_interval_bounds(posteriors: Floats, error_kernels: Floats) -> Integers:
+    """Return the `[2, row]` inclusive bounds."""
+    return np.asarray((posteriors @ error_kernels < _INTERVAL_QUANTILES).sum(axis=2))
 
 
 def _predict_steps(steps: Floats, frequencies: Floats, rate: Floats | float) -> Floats:

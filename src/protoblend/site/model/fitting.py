@@ -1,5 +1,7 @@
 """Fits a site's classifier to its samples, its blends and its unlabelled rows."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from protoblend.site.model.adaptation import Adaptation, adapt_to_rows, fit_without_rows
@@ -13,9 +15,12 @@ from protoblend.site.model.arrays import (
 from protoblend.site.model.changes import MOVE_ROW_COUNT, count_changed_runs
 from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.curve import Discriminant
+from protoblend.site.model.curve_fit import CurveFit
 from protoblend.site.model.features import find_glitches
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.labelled import ScaledSite, SiteData
+from protoblend.site.model.support import estimate_support
+from protoblend.site.model.trust import estimate_trust
 from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
 # Rows with more of their values at the minimum, as after a ReLU, understate the noise.
@@ -34,29 +39,61 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
 
     `unadapted` is the result for the same `data` without unlabelled rows.
     """
-    data, parameters = _remove_faulty_rows(data), data.parameters
-    is_calibrated = has_enough_labels(data.labels)
-    if len(data.unlabelled) <= RUN_LENGTH or (is_calibrated and _is_sparse(data.unlabelled)):
+    data = _remove_faulty_rows(data)
+    if len(data.unlabelled) <= RUN_LENGTH or (
+        has_enough_labels(data.labels) and _is_sparse(data.unlabelled)
+    ):
         if unadapted is not None:
             return unadapted
         data = data.select_last_runs(0)
-    site = ScaledSite(data)
+    fits, blend = _fit_curves(data, unadapted.main if unadapted else None, checks_gain=True)
+    main, free_gain = fits[0], fits[1] if len(fits) > 1 else None
+    counts = local_counts = main.estimate_counts(data.unlabelled)
+    local = trust = None
+    # Without a sample of an occupied room, the site has no count of its own.
+    if blend is not None and data.labels.any():
+        local_data = data._replace(history=None)
+        [local], _ = _fit_curves(
+            local_data, unadapted.local if unadapted else None, checks_gain=False
+        )
+        local_counts = local.estimate_counts(data.unlabelled)
+        trust = estimate_trust(data, blend, local_counts, counts)
+    support = estimate_support(data, main, local_counts)
+    return CountClassifier(main, local, free_gain, trust, support)
+
+
+def _fit_curves(
+    data: SiteData, unadapted: CurveFit | None, *, checks_gain: bool
+) -> tuple[list[CurveFit], ClassMeans | None]:
+    """Return the fit and the blend that it has used.
+
+    With `checks_gain`, a fit that assumes a nearly constant gain is followed by one that does not.
+    """
+    site, parameters = ScaledSite(data), data.parameters
     rows = site.scaler.scale_rows(data.unlabelled)
     if site.class_count == 1 or not site.scaler.is_used.any():
         count = int(np.median(data.labels)) if len(data.labels) else 0
-        adaptation = _create_constant_adaptation(min(count, data.max_count), rows.shape[1])
-    elif not len(rows):
-        adaptation = fit_without_rows(site, parameters)
+        adaptations = [_create_constant_adaptation(min(count, data.max_count), rows.shape[1])]
     elif run_count := count_changed_runs(rows, site.stack_centered_means(), site.noise_scales):
         del site, rows
-        return fit_classifier(data.select_last_runs(run_count), unadapted)
+        return _fit_curves(data.select_last_runs(run_count), unadapted, checks_gain=checks_gain)
     else:
-        adaptation = adapt_to_rows(site, rows, parameters)
-    if unadapted and len(unadapted.adaptation.prior) != len(adaptation.prior):
+        sites = [site]
+        if checks_gain and len(np.unique(data.labels)) > 1 and (free := site.remove_gain_limit()):
+            sites.append(free)
+        if len(rows):
+            adaptations = adapt_to_rows(sites, rows, parameters)
+        else:
+            adaptations = [fit_without_rows(item, parameters) for item in sites]
+    if unadapted and len(unadapted.adaptation.prior) != len(adaptations[0].prior):
         unadapted = None
-    return CountClassifier(
-        site.scaler, adaptation, parameters, data.max_count, is_calibrated, unadapted
-    )
+    is_calibrated = has_enough_labels(data.labels)
+    fits = [
+        CurveFit(site.scaler, adaptation, parameters, data.max_count, is_calibrated)
+        for adaptation in adaptations
+    ]
+    fits[0] = replace(fits[0], unadapted=unadapted)
+    return fits, site.blend
 
 
 def has_enough_labels(labels: Integers) -> bool:

@@ -60,6 +60,11 @@ class SiteData(NamedTuple):
     def labels(self) -> Integers:
         return self.samples.labels
 
+    @property
+    def label_deficit(self) -> float:
+        """See `Parameters.half_deficit_sample_count`."""
+        return 1 / (1 + int((self.labels > 0).sum()) / self.parameters.half_deficit_sample_count)
+
     def select_last_runs(self, run_count: int) -> "SiteData":
         start = max(len(self.unlabelled) // RUN_LENGTH - run_count, 0)
         rows = self.unlabelled[start * RUN_LENGTH :]
@@ -84,21 +89,20 @@ class ScaledSite:
             spreads = np.abs(scaled.means - np.median(scaled.means, axis=0))
             if (is_usable := spreads.max(axis=1, initial=0) < _MAX_BLEND_SPREAD).mean() > 0.5:
                 self._candidates.append((blend, scaled.select(is_usable)))
-        occupied_count = int((data.labels > 0).sum())
-        self._label_deficit = 1 / (1 + occupied_count / data.parameters.half_deficit_sample_count)
+        self._label_deficit = data.label_deficit
         repeat_count = np.count_nonzero(np.diff(data.labels) == 0)
         self._label_persistence = repeat_count / max(len(data.labels) - 1, 1)
 
     @cached_property
     def class_count(self) -> int:
-        labels = np.append(self._data.labels, self._blend.labels if self._blend else [])
+        labels = np.append(self._data.labels, self.blend.labels if self.blend else [])
         return min(int(labels.max(initial=0)), self._data.max_count) + 1
 
     def estimate_metric(self, scatter: Scatter) -> Metric:
         """Return the metric of the noise in `scatter`, and of the known errors of the means."""
         history, parameters = self._data.history, self._data.parameters
         errors = [self._estimate_session_effects(), self._gain_errors]
-        if history and self._blend:
+        if history and self.blend:
             origin = history.latest.means.mean(axis=0)
             deviations = self.scaler.scale_differences(history.fleet_deviations, origin)
             # Labels from many separate runs show the site's own curve, unlike a few recordings.
@@ -115,7 +119,7 @@ class ScaledSite:
     def _estimate_gain_errors(self, *, is_limited: bool) -> Floats:
         """The effects of the usual change of gain, and of the largest that a run shows."""
         gains, scales = self.scaler.compute_gain_directions(), self.noise_scales
-        origin = (self._own if len(self._own.labels) else self._blend or self._own).means.mean(0)
+        origin = (self._own if len(self._own.labels) else self.blend or self._own).means.mean(0)
         gain, axes = gains[0] / scales, compute_axes(self.stack_centered_means() / scales)
         across = remove_directions(gain, axes)
         # The second term shrinks a gain that looks like a change of the count.
@@ -169,19 +173,8 @@ class ScaledSite:
         shifts = self.scaler.scale_rows(self._data.block_means) - self._run_means[runs]
         return np.asarray(split_runs(rows)[runs].mean(axis=1) + shifts)
 
-    def compute_local_weights(self) -> Floats:
-        """Return the weight of the curve without the blend, for rows of each class."""
-        is_labelled = np.isin(np.arange(self.class_count + 1), self._own.labels)
-        has_both_curves = self._blend is not None and is_labelled.sum() > 2
-        return np.asarray(self._data.parameters.local_weight * is_labelled * has_both_curves)
-
-    def remove_blend(self) -> "ScaledSite":
-        site = copy.copy(self)
-        site._blend, site.class_count = None, min(self.class_count, self._own.labels.max() + 1)
-        return site
-
     def estimate_curve(self, metric: Metric) -> LabelledCurve:
-        classes, whiten, blend = slice(self.class_count), metric.whiten_noise, self._blend
+        classes, whiten, blend = slice(self.class_count), metric.whiten_noise, self.blend
         if blend and len(labels := np.unique(self._own.labels)) < min(len(blend.labels), 2):
             # Samples of one count show an offset, but nothing about the blend's shape.
             calibration = fit_calibration(blend, np.zeros(len(blend.labels)), None, whiten)
@@ -211,7 +204,7 @@ class ScaledSite:
 
     def stack_centered_means(self) -> Floats:
         """Return rows whose differences span the directions in which counts move a row."""
-        return self._stack_means(self._blend)
+        return self._stack_means(self.blend)
 
     def detect_move(self) -> bool:
         unlabelled = self._data.unlabelled
@@ -226,7 +219,7 @@ class ScaledSite:
 
         # Choosing a blend costs far more than this check, and rarely changes its result.
         results = {is_moved(scaled) for _, scaled in self._candidates}
-        return results.pop() if len(results) == 1 else is_moved(self._blend)
+        return results.pop() if len(results) == 1 else is_moved(self.blend)
 
     def _stack_means(self, blend: ClassMeans | None) -> Floats:
         parts = [part.means for part in (self._own, blend) if part and len(part.labels)]
@@ -254,7 +247,7 @@ class ScaledSite:
         return np.asarray(np.sqrt(weight) * self._label_persistence**2 * residuals)
 
     @cached_property
-    def _blend(self) -> ClassMeans | None:
+    def blend(self) -> ClassMeans | None:
         return self.choose_blend()[1]
 
     def choose_blend(self) -> tuple[ClassMeans, ClassMeans] | tuple[None, None]:

@@ -63,8 +63,6 @@ class Parameters(NamedTuple):
 
     # The decision. Errors of the means make likelihoods overconfident, so they are tempered.
     inverse_temperature: float = 0.45
-    # The weight of the curve without the blend, for rows of a labelled count. It limits harm.
-    local_weight: float = 0.4
     # The prior probability of the class beyond the range.
     out_of_range_prior: float = 0.002
     # Rows are filtered if the count clearly changes less often than this, for each row.
@@ -76,3 +74,26 @@ class Parameters(NamedTuple):
     drift_deviation: float = 0.38
     # Without labels, it includes this share of the range that the rows were not seen to span.
     unspanned_share: float = 0.9
+
+    # The trust in a blend; see trust.py. A class with this many peer samples has half the weight.
+    half_weight_support: float = 1.0
+    # In counts: a move is shortened by the first at a label deficit of 1, but not below the second.
+    move_threshold: float = 1.4
+    free_move: float = 0.1
+    # Counts above the labels have half the weight if this share of the rows lies there, times the
+    # label deficit to the fourth power. The counted row itself adds up to `row_beyond_weight`.
+    half_beyond_share: float = 10.0
+    row_beyond_weight: float = 0.3
+    # A count that the site has not labelled gets the full weight as the row's misfit without the
+    # blend grows from the first to the second of these multiples of that with it. A curve from few
+    # labels fits badly by chance, so both rise by the third at a label deficit of 1.
+    min_misfit_ratio: float = 1.1
+    max_misfit_ratio: float = 1.35
+    chance_misfit_ratio: float = 0.6
+
+    # The status `ok`; see support.py. The tolerance is in counts. The label error is relative to
+    # the highest label, at a label deficit of 1.
+    ok_tolerance: float = 3.9
+    label_error: float = 0.45
+    # In counts: the further error if all occupied rows are at the highest label or beyond.
+    top_share_error: float = 5.0

@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
-from tests.support.promises import BrokenPromiseError, check_promise
-from tests.unit.site.model.test_wrong_counts import compute_mae, train_model
+from tests.unit.site.model.test_wrong_counts import assert_marked, compute_mae, train_model
 
 
 def create_rows(counts, seed, feature_count, first_step_size=0.0):
@@ -52,17 +51,10 @@ def test_interval_of_an_empty_room_includes_zero_with_labels_of_a_full_room(clas
     assert np.mean((estimates.low > 0) & (estimates.status == "ok")) < 0.3
 
 
-@pytest.mark.xfail(
-    reason="adjacent_high_labels_overcount: far below three adjacent labels, the curve turns back",
-    raises=BrokenPromiseError,
-    strict=True,
-)
-def test_empty_room_is_not_counted_as_a_crowd_with_adjacent_high_labels():
+def test_empty_room_is_marked_with_adjacent_high_labels():
     labels = np.repeat([18, 19, 20], 30)
     model = train_model(create_rows(labels, 0, 64), labels)
-    counts = model.count_rows(create_rows(np.zeros(300), 0, 64)).counts
-    with check_promise():
-        assert counts.mean() < 3
+    assert_marked(model.count_rows(create_rows(np.zeros(300), 0, 64)), 0)
 
 
 def test_interval_of_an_empty_room_includes_zero_with_only_high_labels():
@@ -116,34 +108,14 @@ def count_one_person_below_the_labels(seed):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_interval_covers_one_person_near_an_extrapolated_class_0(seed):
-    _, low, high = count_one_person_below_the_labels(seed)
-    assert np.mean((low <= 1) & (high >= 1)) > 0.8
+def test_one_person_near_an_extrapolated_class_0_is_marked(seed):
+    assert_marked(count_one_person_below_the_labels(seed), 1)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="one_person_becomes_class_0: an extrapolated class 0 follows the rows nearest to it",
-)
-def test_one_person_near_an_extrapolated_class_0_is_counted():
-    counts = count_one_person_below_the_labels(0).counts
-    with check_promise():
-        assert np.mean(counts == 0) < 0.3
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="two_labelled_counts_adapt_badly: without class 0 or a blend, adapting raises the error",
-)
-def test_adapting_does_not_raise_the_error_with_a_few_labels_of_two_counts():
+def test_counts_from_a_few_labels_of_two_counts_are_marked():
     site = GENERATORS["motion"](SCENARIOS["deployment"], 0, 108)
     assert len(np.unique(site.train.labels)) == 2
     assert site.train.labels.min() > 0
     model = train_model(site.train.features, site.train.labels)
-    unadapted_mae = compute_mae(model.predict(site.test.features), site.test.labels)
     model.add_unlabelled_rows(site.test.features)
-    mae = compute_mae(model.predict(site.test.features), site.test.labels)
-    with check_promise():
-        assert mae < unadapted_mae + 0.2
+    assert_marked(model.count_rows(site.test.features), site.test.labels, min_coverage=0.8)

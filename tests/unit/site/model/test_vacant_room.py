@@ -10,17 +10,14 @@ from protoblend.site.model.curve import LabelledCurve
 from protoblend.site.model.noise import Metric
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.unlabelled import split_runs
-from tests.support.promises import BrokenPromiseError, check_promise
-from tests.unit.site.model.test_wrong_counts import create_saturating_rows, create_unlabelled_model
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="vacant_room_counts_as_occupied: without labels, the offset of a noisy vacant room is "
-    "taken for people",
+from tests.unit.site.model.test_wrong_counts import (
+    assert_marked,
+    create_saturating_rows,
+    create_unlabelled_model,
 )
-def test_vacant_room_without_labels_is_counted_as_empty():
+
+
+def test_vacant_room_without_labels_is_marked():
     mean_counts = []
     for offset_seed in range(8):
         generator = np.random.default_rng(0)
@@ -28,10 +25,10 @@ def test_vacant_room_without_labels_is_counted_as_empty():
         days = [create_saturating_rows(np.zeros(300), generator, seed, 1.0) for seed in (2, 12, 22)]
         offset = 4 * np.random.default_rng(offset_seed).normal(size=64)
         model.add_unlabelled_rows(np.concatenate(days[:2]) + offset)
-        mean_counts.append(model.count_rows(days[2] + offset).counts.mean())
+        estimates = model.count_rows(days[2] + offset)
+        assert_marked(estimates, 0)
+        mean_counts.append(estimates.counts.mean())
     assert min(mean_counts) < 0.5
-    with check_promise():
-        assert max(mean_counts) < 0.5
 
 
 @pytest.mark.parametrize(("vacancy_log_odds", "is_mobile"), [(-2.0, False), (2.0, True)])

@@ -1,5 +1,7 @@
 """Rooms in which a count must be right, or else have a status or an interval that says so."""
 
+import copy
+
 import msgspec
 import numpy as np
 import pytest
@@ -7,7 +9,6 @@ import pytest
 from protoblend import SiteModel, create_encoder
 from protoblend.evaluation import SyntheticFleet
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import create_blend
 from tests.unit.aggregation.fleets import compute_blends
 from tests.unit.site.model.test_whole_days import Room
@@ -15,6 +16,13 @@ from tests.unit.site.model.test_whole_days import Room
 
 def compute_mae(counts, labels):
     return float(np.abs(counts - labels).mean())
+
+
+def assert_marked(estimates, labels, is_selected=slice(None), min_coverage=0.9):
+    """Assert that hardly a selected row is `ok`, and that the intervals cover `labels`."""
+    is_covered = (estimates.low <= labels) & (labels <= estimates.high)
+    assert np.mean(estimates.status[is_selected] == "ok") < 0.05
+    assert np.mean(is_covered[is_selected]) >= min_coverage
 
 
 def train_model(rows, labels):
@@ -127,22 +135,13 @@ def test_interval_of_a_full_room_without_labels_covers_a_crowd_that_is_quiet_at_
     assert np.mean(model.count_rows(rows[512:]).high >= 8) > 0.8
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="full_room_is_undercounted: without labels, adapting moves a full room toward the "
-    "middle of the range",
-)
-def test_adapting_does_not_raise_the_error_of_a_full_room_without_labels():
-    counts, losses = np.repeat([9, 8, 10, 9, 10, 8], 50), []
-    for index in range(4):
-        room = Room("motion", index)
-        model, rows = room.create_unlabelled_model(), room.draw_rows(counts)
-        unadapted_mae = compute_mae(model.predict(rows), counts)
-        model.add_unlabelled_rows(room.draw_rows(np.tile(counts, 2)))
-        losses.append(compute_mae(model.predict(rows), counts) - unadapted_mae)
-    with check_promise():
-        assert np.mean(losses) < 0.2
+@pytest.mark.parametrize("index", range(4))
+def test_full_room_without_labels_is_marked(index):
+    """Without labels, a weak signal of many people looks like a strong signal of a few."""
+    counts, room = np.repeat([9, 8, 10, 9, 10, 8], 50), Room("motion", index)
+    model, rows = room.create_unlabelled_model(), room.draw_rows(counts)
+    model.add_unlabelled_rows(room.draw_rows(np.tile(counts, 2)))
+    assert_marked(model.count_rows(rows), counts, min_coverage=0.7)
 
 
 def test_rows_beyond_the_highest_label_are_marked():
@@ -163,26 +162,17 @@ def test_steady_count_far_beyond_the_labels_is_no_move(generator):
         assert not model.is_moved, f"site {index}"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="similar_room_is_no_move: an offset within the drift between days is not reported",
-)
-def test_move_to_a_similar_room_is_noticed():
-    generator = np.random.default_rng(0)
+@pytest.mark.parametrize("seed", range(3))
+def test_counts_after_a_move_to_a_similar_room_are_right_or_marked(seed):
+    """`test_move_to_another_room_is_noticed` has this offset as the drift of an unmoved site."""
+    generator = np.random.default_rng(seed)
     labels, counts = np.arange(11).repeat(10), generator.integers(0, 11, 32).repeat(16)
     model = train_model(create_saturating_rows(labels, generator), labels)
-    model.add_unlabelled_rows(create_saturating_rows(counts, generator, offset_seed=2))
-    with check_promise():
-        assert model.is_moved
+    estimates = model.count_rows(create_saturating_rows(counts, generator, offset_seed=2))
+    assert np.abs(estimates.counts - counts)[estimates.status == "ok"].max(initial=0) <= 1
+    assert np.mean((estimates.low <= counts) & (counts <= estimates.high)) > 0.9
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="unmoved_site_reports_move: an unlabelled empty room with short visits is far from "
-    "the labelled rows",
-)
 def test_mostly_empty_room_without_its_label_is_no_move():
     moved_count = 0
     for index in range(8):
@@ -190,8 +180,7 @@ def test_mostly_empty_room_without_its_label_is_no_move():
         model = train_model(site.train.features, site.train.labels)
         model.add_unlabelled_rows(site.test.features)
         moved_count += model.is_moved
-    with check_promise():
-        assert moved_count == 0
+    assert moved_count == 0
 
 
 def test_move_to_another_room_is_noticed():
@@ -304,23 +293,23 @@ def test_sampling_noise_of_the_labels_does_not_tell_gain_from_people(
         assert compute_mae(estimates.counts, counts) < 0.15, f"seed {seed}"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="gain_change_counts_as_people: adjacent counts differ by little more than a gain",
-)
-def test_change_of_gain_is_not_counted_where_the_labels_barely_separate_counts():
+@pytest.mark.parametrize("earlier_row_count", [0, 20_000])
+def test_change_of_gain_is_marked_where_the_labels_barely_separate_counts(earlier_row_count):
+    """After many earlier rows, no adaptation falls within the counted ones."""
     generator = np.random.default_rng(0)
-    labels, counts = np.arange(11).repeat(30), np.full(600, 2)
+    labels, counts = np.arange(11).repeat(30), np.full(400, 2)
+    earlier_counts = (np.arange(earlier_row_count // 100) % 11).repeat(100)
     levels, step = generator.normal(-60, 3, 16), generator.normal(-0.3, 0.06, 16)
-    samples, rows = (
+    samples, rows, earlier_rows = (
         levels + np.outer(part, step) + generator.normal(0, 0.3, (len(part), 16))
-        for part in (labels, counts)
+        for part in (labels, counts, earlier_counts)
     )
-    assert compute_mae(train_model(samples, labels).count_rows(rows).counts, counts) < 0.3
-    mae = compute_mae(train_model(samples, labels).count_rows(rows - 1).counts, counts)
-    with check_promise():
-        assert mae < 1
+    model = train_model(samples, labels)
+    model.add_unlabelled_rows(earlier_rows)
+    estimates = copy.copy(model).count_rows(rows)
+    assert compute_mae(estimates.counts, counts) < 0.3
+    assert np.mean(estimates.status == "ok") > 0.7
+    assert_marked(model.count_rows(rows - 1), counts)
 
 
 @pytest.mark.parametrize(("count", "gain_db"), [(0, -3), (5, 3), (2, 0)])

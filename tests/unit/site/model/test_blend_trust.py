@@ -1,0 +1,66 @@
+"""A blend moves a site's own count only as far as the evidence for each class goes."""
+
+import numpy as np
+import pytest
+
+from protoblend.site.model.curve_fit import CurveCounts
+from protoblend.site.model.parameters import Parameters
+from protoblend.site.model.trust import BlendTrust
+from tests.support.toy_site import ALL_CLASSES, ToySite, create_blend
+from tests.unit.site.model.test_whole_days import Room
+from tests.unit.site.model.test_wrong_counts import compute_mae, train_model
+
+
+def move_median(local, shared, *, beyond_share=0.0, misfit_ratio=1.0):
+    """The site has 30 labels of the counts 0 to 5, and each class of the blend has the weight 1."""
+    trust = BlendTrust(np.arange(22.0), ALL_CLASSES <= 5, 5, beyond_share, 0.2, Parameters())
+    zero = np.zeros(1)
+    local_counts, shared_counts = (
+        CurveCounts(np.array([median]), zero, zero, zero, zero, np.array([misfit]))
+        for median, misfit in ((local, misfit_ratio), (shared, 1.0))
+    )
+    return trust.move_medians(local_counts, shared_counts).item()
+
+
+def test_small_disagreement_keeps_the_own_count():
+    assert round(move_median(3.0, 4.0)) == round(move_median(3.0, 2.0)) == 3
+
+
+def test_large_disagreement_moves_most_of_the_way():
+    assert 3.5 < move_median(1.0, 5.0) < 5
+    assert 1 < move_median(5.0, 1.0) < 2.5
+
+
+def test_counts_above_the_labels_need_evidence_from_the_rows():
+    assert round(move_median(5.0, 10.0)) == 5
+    assert round(move_median(5.0, 10.0, beyond_share=0.3)) == 10
+    assert round(move_median(5.0, 10.0, misfit_ratio=2.0)) == 10
+
+
+def test_better_fit_does_not_overrule_a_labelled_count():
+    assert round(move_median(3.0, 4.0, misfit_ratio=2.0)) == 3
+
+
+@pytest.mark.parametrize("index", range(3))
+def test_class_with_little_support_moves_a_count_less(index):
+    room, counts, moves = Room("motion", index), np.arange(11).repeat(30), []
+    means = np.array([room.draw_rows([count] * 200).mean(axis=0) for count in range(11)])
+    labels, rows = np.array([0, 2, 10]), room.draw_rows(counts)
+    samples = room.draw_rows(labels, 0.0)
+    for support in (0.5, 100.0):
+        model = train_model(samples, labels)
+        own_counts = model.predict(rows)
+        model.apply_blend(create_blend(room.encoder, means, range(11), support=support))
+        moves.append(compute_mae(model.predict(rows), own_counts))
+    assert moves[0] < 0.7 * moves[1]
+
+
+def test_counts_do_not_depend_on_how_calls_split_the_rows_with_a_blend():
+    site, counts = ToySite(), np.arange(21).repeat(20)
+    samples, labels = site.draw(40, ALL_CLASSES[:12])
+    rows, results = site.means[counts] + site.rng.normal(size=(len(counts), 24)), []
+    for batch_count in (1, 60):
+        model = train_model(samples, labels)
+        model.apply_blend(create_blend(model.encoder, site.means))
+        results.append(np.hstack([*map(model.count_rows, np.split(rows, batch_count))]))
+    np.testing.assert_array_equal(*results)

@@ -1,0 +1,60 @@
+"""The status `ok` is given to right counts, and to most of those."""
+
+import numpy as np
+import pytest
+
+from tests.unit.site.model.test_unlabelled_empty_room import create_rows
+from tests.unit.site.model.test_whole_days import Room
+from tests.unit.site.model.test_wrong_counts import assert_marked, train_model
+
+
+def test_clear_counts_within_the_labels_are_ok():
+    labels, counts = np.arange(11).repeat(10), np.tile(np.arange(11), 2).repeat(30)
+    estimates = train_model(create_rows(labels, 0, 32), labels).count_rows(
+        create_rows(counts, 0, 32)
+    )
+    assert np.mean(estimates.status == "ok") > 0.95
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_count_below_the_labels_is_uncertain(count):
+    labels = np.arange(4, 11).repeat(10)
+    model = train_model(create_rows(labels, 0, 32), labels)
+    estimates = model.count_rows(create_rows(np.full(200, count), 0, 32))
+    assert set(estimates.status) == {"uncertain"}
+    assert_marked(estimates, count)
+
+
+@pytest.mark.parametrize(("max_label", "max_far_share"), [(10, 0.01), (5, 0.02)])
+def test_few_ok_counts_of_a_noisy_room_are_far_off(max_label, max_far_share):
+    """The room holds up to 10 people."""
+    errors, statuses = [], []
+    for room in (Room("motion", index) for index in range(6)):
+        counts = room.rng.integers(11, size=40).repeat(16)
+        estimates = room.train_model(np.arange(max_label + 1)).count_rows(room.draw_rows(counts))
+        errors.append(np.abs(estimates.counts - counts))
+        statuses.append(estimates.status)
+    is_far, is_ok = np.hstack(errors) > 3, np.hstack(statuses) == "ok"
+    assert is_far.mean() > 0.03
+    assert is_ok.mean() > 0.1
+    assert is_far[is_ok].mean() <= max_far_share
+
+
+def test_clear_room_that_stays_at_its_highest_label_is_ok():
+    labels = np.arange(3).repeat(20)
+    model = train_model(create_rows(labels, 0, 32), labels)
+    assert set(model.count_rows(create_rows(np.full(600, 2), 0, 32)).status) == {"ok"}
+
+
+def test_noisy_count_near_the_highest_label_is_ok_only_if_that_is_the_capacity():
+    room, ok_shares = Room("motion", 5), []
+    counts = room.rng.integers(6, size=40).repeat(16)
+    rows = room.draw_rows(counts)
+    for capacity in (None, 5):
+        model = room.train_model(np.arange(6))
+        model.capacity = capacity
+        estimates = model.count_rows(rows)
+        is_open = (estimates.high == 5) & (estimates.low < 5)
+        ok_shares.append(np.mean(estimates.status[is_open] == "ok"))
+    assert ok_shares[0] == 0
+    assert ok_shares[1] > 0.5
