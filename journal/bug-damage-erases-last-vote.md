@@ -1,4 +1,7 @@
-# Damage that erases a vote gives etcd two leaders in one term (open)
+# Damage that erases a vote gives etcd two leaders in one term
+
+**Fixed in 0.4.0** by [the commit record](commit-record.md). The text below describes 0.3.1. The test is now
+`test_two_leaders_of_one_term_lose_no_receipt`.
 
 **Found by** a first version of the test for [a reused log index](bug-unwitnessed-entry-reuses-index.md).
 

@@ -1,5 +1,8 @@
 # A member that had committed a lost entry was never replaced
 
+**Fixed in 0.4.0** by [the commit record](commit-record.md). The text below describes 0.3.1. The test is now
+`test_a_diverged_member_rejoins_after_the_others_have_purged_their_logs`.
+
 **Found by** an independent test of the cluster's core.
 
 **Symptom.** After the majority had [lost an unwitnessed entry](bug-unwitnessed-entry-reuses-index.md), the node that

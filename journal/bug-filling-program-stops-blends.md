@@ -1,5 +1,8 @@
 # Restarts use up the reserve while another program keeps the disks full
 
+**Fixed in 0.4.0** by [the commit record](commit-record.md). The text below describes 0.3.1. The test is now
+`test_last_blend_is_served_after_each_restart_on_disks_that_take_no_write`.
+
 **Found by** an independent test of disks. A program wrote up to 50 MiB/s to each disk. After
 the third restart of each node, etcd could not start, and every blend request got 503. Nothing was lost.
 At 1 MiB/s, blends were still served after three restarts.

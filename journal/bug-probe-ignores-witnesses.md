@@ -1,4 +1,7 @@
-# A node that reaches too few witnesses passes its probes (open)
+# A node that reaches too few witnesses passes its probes
+
+**Fixed in 0.4.0** by [the commit record](commit-record.md). The text below describes 0.3.1. The test is now
+`test_a_node_that_passes_the_probe_beside_a_cut_off_member_gives_receipts`.
 
 **Found by** a review of `/readyz?serving=true`, and reproduced on real nodes.
 

@@ -1,4 +1,7 @@
-# Open: `recover` lacks the commits that etcd has purged from a full disk
+# `recover` lacks the commits that etcd has purged from a full disk
+
+**Fixed in 0.4.0** by [the commit record](commit-record.md). The text below describes 0.3.1. The test is now
+`test_commits_after_the_last_checkpoint_of_a_full_disk_are_kept`.
 
 **Found by** a review of the limits of [an earlier fix](bug-full-disk-deletes-last-checkpoint.md).
 

@@ -1,5 +1,8 @@
 # No blend was served while a majority's disks stalled
 
+**Fixed in 0.4.0** by [the commit record](commit-record.md). The text below describes 0.3.1. The test is now
+`test_last_blend_is_served_after_a_restart_of_the_stalled_majority`.
+
 **Found by** an independent test of failure handling. With writes to two of three disks frozen, the
 third node answered 503 until they resumed. The guarantees said that blends are still served.
 

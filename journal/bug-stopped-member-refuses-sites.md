@@ -1,4 +1,7 @@
-# A node whose etcd member has stopped refuses sites (open)
+# A node whose etcd member has stopped refuses sites
+
+**Fixed in 0.4.0** by [the commit record](commit-record.md). The text below describes 0.3.1. The test is now
+`test_a_node_whose_member_cannot_write_still_serves_blends`.
 
 **Found by** an independent test of the cluster's core, in 0.3.0 too. With `EIO` on one disk of three, that node
 answered every blend request with 503 from 2 s on. A frozen disk did the same after about 17 s. The other nodes

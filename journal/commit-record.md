@@ -1,0 +1,93 @@
+# The aggregators keep their own record of the log
+
+**Problem.** etcd's files were the evidence of what was committed. About 1,400 lines parsed its write-ahead log and
+its database, asked for witnesses, and re-read entries in each Raft term. Seven bugs were still open, and one of them
+[gave a wrong answer](bug-damage-erases-last-vote.md): damage that erases a vote gives etcd two leaders in one term.
+That entry shows that no rule which reads only etcd's files can prevent it.
+
+**Decision.** etcd proposes the order, and nothing else. Each node holds a chain of entries with a running SHA-256.
+An aggregator votes for an entry by fsyncing it, and a majority of votes confirms it.
+[Architecture](../docs/architecture.md#the-commit-log) has the rules, and `commit_log/record/rules.py` the code.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by argument, so they have no numbers.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who orders? | Our own Raft, without etcd | A leader of our own adds a hop to each batch, and a second election to tune. It remains possible, because safety no longer needs etcd |
+| | **etcd, with any node as the proposer** | One etcd transaction and one round trip for a batch |
+| Two entries at one index | Ballots, with the Raft term as the ballot | The erased vote repeats a term, so one ballot can still have two entries |
+| | **A vote changes only to a confirmed entry, or to the lowest entry once all voters are known to tie** | No second phase and no stored ballot. A loser can only lose votes, so it never reaches a majority |
+| etcd contradicts a confirmed entry | Stop until the member is rebuilt | The damaged member can form etcd's majority with one that lagged, so etcd as a whole is wrong |
+| | **Skip etcd's entry, and write fillers until etcd's revision passes the record** | The state machine already allows lost and repeated appends |
+| Who votes? | A majority of the old and of the new voters, as for uploads | A dead joining node would block the entry that cancels its join |
+| | **The voters in the state before the entry** | Counting stops at each `ConfirmBackfill` until that is applied |
+| Reads | A linearizable etcd read on a majority of members | It fails with etcd, and trusts etcd's revision |
+| | **Ask a majority of records for their last vote** | The same message as an append. Workers use it too |
+| Blends while writes fail | Serve if a majority has not voted for the close | Fails if one aggregator is down, one cannot write, and the third has voted |
+| | **Keep the second, in-memory step for closes and admin changes** | A node counts only for entries that it has voted for, so after a restart its files bound what it has said |
+| A lost tail | Flush the entries, then flush a head file | Two fsyncs for each batch |
+| | Flush both with one fsync | A power failure can store the head alone, on every node at once. All disks would look damaged |
+| | **Write the head after the fsync, without flushing it** | It is exact after a crash of the process. After a power failure, `progress` bounds it to one second |
+| A node that lags past a compaction | Vote at once | `recover` could find votes without the state before them |
+| | **Store a checkpoint on its own disk first** | One encoding of the state, unless the disk has a recent checkpoint |
+
+**What cannot be decided.** A has voted for x, B for y, and C is down. C may have voted for either and applied it, and A
+and B receive the same messages in both cases. So they wait for C. This needs damage to etcd and a second fault at once.
+
+## The simulation
+
+`tests/support/record_simulation.py` runs the rules on 2 to 5 aggregators and a worker, with up to three etcd
+histories. Messages are lost, repeated and delayed. Nodes pause, crash, lose power and lose disks, flushes fail, and
+the voters change. It checks agreement, durability on a majority, current reads, and progress once the faults end.
+20,000 seeds of 1,500 steps pass (`RECORD_SEED_COUNT=20000`), and it catches each of ten seeded defects.
+
+| What a test found | Fix |
+|---|---|
+| Seed 8349: a node with a long losing tail never loaded a checkpoint, because its last index was not below the others' first | Compare the confirmed index |
+| Truncating every byte of the files: a first file that was cut to its magic bytes went unnoticed | Every file but the newest must hold a frame |
+| Real nodes: after damage to the end of one log, all three etcd members differed. None was used, so none could be replaced, and every node answered 503 | If no majority is equal, one member is used. Any order is safe now |
+
+The last one was a wrong guess: we had expected etcd always to keep an equal majority. Release 0.3.1 noticed that damage
+before the member started.
+
+## A diverged member
+
+The proof from two write-ahead logs is gone with their parser. Such a member answers nothing after a restart, so the
+evidence is now indirect. It follows no leader in six checks over about half a minute, while the log advances without
+it, its disk works, and its node gets an answer from the leader's etcd peer port. The last condition keeps
+[a member behind a cut link](bug-partial-cut-discards-healthy-member.md). A wrong verdict costs one rejoin.
+
+## The upgrade
+
+| Option for feature level 4 | Verdict |
+|---|---|
+| Keep the witnesses, and their parser | About 900 lines for a few minutes of each cluster's life |
+| Start the record at once | A minority of upgraded nodes confirms nothing |
+| **Trust etcd's commit, and keep only the publication** | 78 lines. An upgraded node tells a majority of each close before it applies it, so a node of 0.3.1 never serves an older blend |
+
+The price is the protection of 0.3.0 until the level rises: the guard's checksum of etcd's log covers all but its last
+second. That checksum stays at level 5 too, because it keeps most damaged members from splitting etcd.
+
+`recover` reads a disk below level 5 by starting etcd with `--force-new-cluster` on a copy. etcd drops the last entry
+there, because it logs a commit only with the next entry. That entry may have a receipt, so a search of the log's bytes
+for our own key and checksum adds it. Unlike the parser, this cannot read revisions that etcd has compacted; the output
+names that gap. On a killed node of 0.2.0, 0.3.0 and 0.3.1, with its database rolled back, the last receipt was kept.
+
+## Cost
+
+`python benchmarks/commit_record.py /tmp` runs three aggregators' rules, encoding and files in one thread, without
+sockets or etcd. A receipt counts as 64 bytes. These are three runs, on 32 shared cores with a load average of 44:
+
+| Receipts in a batch | Receipts a second | CPU microseconds for a receipt, on all three |
+|---|---|---|
+| 100 | 14,000, 61,000, 50,000 | 10.2, 6.1, 9.6 |
+| 2,000 | 320,000, 650,000, 574,000 | 1.1, 0.8, 1.0 |
+| 10,000 | 993,000, 1,241,000, 1,290,000 | 0.6, 0.6, 0.6 |
+
+An aggregator flushes once for a batch, where a witness flushed twice. A read now costs the aggregators' state
+processes a call, where it cost etcd one. Each node still polls etcd twice a second, for entries whose writer has died.
+
+We had expected the source to shrink. It grew by about 150 lines: the parsers and witnesses are gone, but the record
+has its own files, and the adapter for level 4 and the reader of older disks are new.
