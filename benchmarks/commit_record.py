@@ -1,4 +1,4 @@
-"""Measures the commit record's rules, encoding and files for large entries, without sockets or etcd.
+"""Measures the commit record's rules, encoding and files, without sockets or etcd.
 
     python benchmarks/commit_record.py DIRECTORY
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.node import load_node_bundle
-from protoblend.membership import supervisor
+from protoblend.membership import learner_handshake, supervisor
 from protoblend.membership.disk.founding import Founding
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.membership.disk.identity import Disk, Progress
@@ -81,6 +81,7 @@ class Aggregator:
         )
         for name in ("HEARTBEAT", "_POLL", "_WATCH", "_CHECK", "_ADMISSION"):
             monkeypatch.setattr(supervisor, f"{name}_INTERVAL_SECONDS", 0.001)
+        monkeypatch.setattr(learner_handshake, "_CONFIRMATION_TIMEOUT_SECONDS", 0.001)
 
     def set_member_id(self, member_id):
         status = SimpleNamespace(header=SimpleNamespace(member_id=member_id), is_learner=True)

@@ -138,7 +138,11 @@ class RecordFiles:
             create_head_file(self._head_path, 0, 1)
             self._create_file(1)
         number, offset = divmod(self.location, _LOCATIONS_PER_FILE)
-        if offset >= _FILE_SIZE_BYTES:
+        # On a full disk, the newest file has the only reserved space.
+        if (
+            offset >= _FILE_SIZE_BYTES
+            and shutil.disk_usage(self._directory).free > _FILE_SIZE_BYTES
+        ):
             self._create_file(number := number + 1)
         body = msgspec.msgpack.encode(frame)
         self._checksum = zlib.crc32(body, self._checksum)

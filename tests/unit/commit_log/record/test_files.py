@@ -4,6 +4,7 @@ import errno
 import itertools
 import os
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
@@ -126,6 +127,17 @@ def test_a_file_that_is_replaced_in_use_takes_no_vote(writer, tmp_path):
     assert not writer.files.is_unchanged()
     with pytest.raises(OSError, match="was replaced"):
         writer.write_entries(b"b")
+
+
+def test_a_full_disk_continues_in_the_space_of_the_newest_file(writer, monkeypatch):
+    writer.write_entries(b"a" * 990)
+    size_bytes = writer.get_path().stat().st_size
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: Mock(free=0))
+    monkeypatch.setattr(os, "posix_fallocate", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+    for _ in range(15):
+        writer.write_entries(b"close")
+    assert load_entries(writer.directory)[1] == 26
+    assert (writer.get_path().stat().st_size, writer.get_path(2).exists()) == (size_bytes, False)
 
 
 def test_only_files_before_the_checkpoint_expire(writer):
