@@ -17,7 +17,6 @@ from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.curve import Discriminant
 from protoblend.site.model.curve_fit import CurveFit
 from protoblend.site.model.features import find_glitches
-from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.labelled import ScaledSite, SiteData
 from protoblend.site.model.support import estimate_support
 from protoblend.site.model.trust import estimate_trust
@@ -34,10 +33,15 @@ _FALLBACK_Z_SCORE = 3.0
 _MIN_OCCUPIED_SAMPLE_COUNT = 8
 
 
-def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> CountClassifier:
+def fit_classifier(
+    data: SiteData,
+    unadapted: CountClassifier | None = None,
+    local: CurveFit | None = None,
+) -> CountClassifier:
     """Return the classifier of a site that has a sample or a blend.
 
-    `unadapted` is the result for the same `data` without unlabelled rows.
+    `unadapted` is the result for the same `data` without unlabelled rows. `local` is the curve
+    that was fitted to `data` without a blend, and only saves time.
     """
     data = _remove_faulty_rows(data)
     if len(data.unlabelled) <= RUN_LENGTH or (
@@ -49,17 +53,18 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
     fits, blend = _fit_curves(data, unadapted.main if unadapted else None, checks_gain=True)
     main, free_gain = fits[0], fits[1] if len(fits) > 1 else None
     counts = local_counts = main.estimate_counts(data.unlabelled)
-    local = trust = None
+    trust = None
     # Without a sample of an occupied room, the site has no count of its own.
     if blend is not None and data.labels.any():
-        local_data = data._replace(history=None)
-        [local], _ = _fit_curves(
-            local_data, unadapted.local if unadapted else None, checks_gain=False
-        )
+        if local is None:
+            unadapted_local = unadapted.local if unadapted else None
+            [local], _ = _fit_curves(
+                data._replace(history=None), unadapted_local, checks_gain=False
+            )
         local_counts = local.estimate_counts(data.unlabelled)
         trust = estimate_trust(data, blend, local_counts, counts)
     support = estimate_support(data, main, local_counts)
-    return CountClassifier(main, local, free_gain, trust, support)
+    return CountClassifier(main, local if trust else None, free_gain, trust, support)
 
 
 def _fit_curves(
@@ -144,13 +149,11 @@ def is_blend_harmful(data: SiteData) -> bool:
         is_held_out = np.isin(data.labels, np.unique(data.labels)[1::3])
     training = data._replace(samples=data.samples.select(~is_held_out))
     rows, labels = data.samples.get_rows(is_held_out), data.labels[is_held_out]
-
-    def compute_errors(history: BlendHistory | None) -> Integers:
-        classifier = fit_classifier(training._replace(history=history))
-        return np.asarray(np.abs(classifier.estimate_counts(rows).counts - labels))
-
+    classifier = fit_classifier(training)
+    local_counts = np.rint((classifier.local or classifier.main).estimate_counts(rows).medians)
+    gains = np.abs(local_counts - labels) - np.abs(classifier.estimate_counts(rows).counts - labels)
     # The errors within a run of one count are not independent.
-    run_gains = np.bincount(runs[is_held_out], compute_errors(None) - compute_errors(data.history))
+    run_gains = np.bincount(runs[is_held_out], gains)
     return bool(run_gains.sum() < -_FALLBACK_Z_SCORE * np.linalg.norm(run_gains))
 
 

@@ -20,6 +20,7 @@ from protoblend.protocol.scores import (
 )
 from protoblend.protocol.uploads import ERROR_TAG, GAIN_TAG, SCORES_TAG
 from protoblend.site.model.arrays import Booleans, Floats, Integers
+from protoblend.site.model.curve_fit import CurveFit
 from protoblend.site.model.fitting import fit_classifier
 from protoblend.site.model.labelled import SiteData
 from protoblend.site.model.sample_statistics import SampleSet
@@ -68,6 +69,8 @@ class Scoring(NamedTuple):
     # are for `SCORED_LEVELS`, and the others have the site's own labels. Without a blend, there are
     # only the latter, and one column. None until a scoring has finished.
     results: Floats | None
+    # The curve of the last trial. A trial with the blend follows one without it, and needs it too.
+    curve: CurveFit | None = None
 
 
 def advance_scoring(state: ModelState, scoring: Scoring | None) -> Scoring:
@@ -82,9 +85,12 @@ def advance_scoring(state: ModelState, scoring: Scoring | None) -> Scoring:
     data = scoring.data
     trial_count = max(_TRIAL_BUDGET // data.samples.rows.shape[1] ** 2, 1)
     next_trials = scoring.trials[len(scoring.errors) :][:trial_count]
-    errors = scoring.errors + tuple(_run_trial(data, trial) for trial in next_trials)
+    errors, curve = scoring.errors, scoring.curve
+    for trial in next_trials:
+        error, curve = _run_trial(data, trial, curve if trial.uses_blend else None)
+        errors += (error,)
     if len(errors) < len(scoring.trials):
-        return scoring._replace(errors=errors)
+        return scoring._replace(errors=errors, curve=curve)
     return Scoring(scoring.key, None, (), (), np.reshape(errors, (-1, 2 if data.history else 1)))
 
 
@@ -166,14 +172,16 @@ def _select_runs(indices: Integers, run_length: int, max_count: int) -> Integers
     return indices.take((starts[:, None] + np.arange(run_length)).ravel())
 
 
-def _run_trial(data: SiteData, trial: _Trial) -> float:
-    """Return the MAE of the test samples."""
+def _run_trial(
+    data: SiteData, trial: _Trial, local: CurveFit | None
+) -> tuple[float, CurveFit | None]:
+    """Return the MAE of the test samples, and the curve. See `fit_classifier` for `local`."""
     test = data.samples.select(
         _select_runs(trial.split.test, _TEST_RUN_LENGTH, _MAX_TEST_SAMPLE_COUNT)
     )
     if not len(trial.split.training) and not trial.uses_blend:
         # Such a site has no count. It gets the best constant, because 0 would overstate the gain.
-        return float(np.abs(test.labels - np.median(test.labels)).mean())
+        return float(np.abs(test.labels - np.median(test.labels)).mean()), None
     row_count = min(len(data.labels) // RUN_LENGTH * RUN_LENGTH, MAX_ROW_COUNT)
     stream = data.samples.select(_select_runs(np.arange(len(data.labels)), RUN_LENGTH, row_count))
     classifier = fit_classifier(
@@ -182,9 +190,10 @@ def _run_trial(data: SiteData, trial: _Trial) -> float:
             unlabelled=stream.get_rows(),
             block_means=data.block_means[:0],
             history=data.history if trial.uses_blend else None,
-        )
+        ),
+        local=local,
     )
     # The filter takes the row before the first one too.
     rows = test.select(np.arange(-1, len(test.labels)).clip(0)).get_rows()
     estimates, _ = classifier.filter_counts(rows, np.empty(0))
-    return float(np.abs(estimates.counts - test.labels).mean())
+    return float(np.abs(estimates.counts - test.labels).mean()), classifier.main

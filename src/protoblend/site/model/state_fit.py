@@ -8,6 +8,7 @@ from protoblend.site.model.arrays import Integers, Rows, find_finite_rows
 from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.coordinates import convert_rows, is_invertible
 from protoblend.site.model.fitting import detect_move, fit_classifier, is_blend_harmful
+from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.labelled import SiteData
 from protoblend.site.model.sample_statistics import SampleSet
 from protoblend.site.model.samples import WINDOW_SIZE
@@ -22,6 +23,7 @@ class FitKey(NamedTuple):
     """Two states of one model with equal keys have the same fit."""
 
     settings: tuple[object, ...]
+    history: BlendHistory | None
     # The number of samples ever added, and the labels of the retained ones.
     sample_count: int
     labels: bytes
@@ -29,10 +31,16 @@ class FitKey(NamedTuple):
 
     @classmethod
     def from_state(cls, state: ModelState) -> "FitKey":
-        settings = state.encoder, state.history, state.mode, state.capacity, state.parameters
+        settings = state.encoder, state.mode, state.capacity, state.parameters
         window, refresh_index = state.window, state.unlabelled.refresh_index
         labels = window.samples["label"].astype(np.int8).tobytes()
-        return cls((*settings, window.correction_count), window.added_count, labels, refresh_index)
+        return cls(
+            (*settings, window.correction_count),
+            state.history,
+            window.added_count,
+            labels,
+            refresh_index,
+        )
 
     def is_near(self, later: "FitKey") -> bool:
         """Whether `later` is the same state, apart from a few more samples of known classes."""
@@ -59,6 +67,11 @@ def fit_state(state: ModelState, previous: Fit | None = None) -> Fit:
     key = FitKey.from_state(state)
     if previous and previous.key == key:
         return previous
+    unadapted_local = local = None
+    # A new blend changes nothing in the curves without it.
+    is_new_blend = previous and previous.key._replace(history=key.history) == key
+    if previous and is_new_blend and previous.unadapted and previous.classifier:
+        unadapted_local, local = previous.unadapted.local, previous.classifier.local
     if previous and previous.key._replace(refresh_index=key.refresh_index) != key:
         previous = None
     indices = previous.valid_indices if previous else state.window.find_valid_indices()
@@ -68,10 +81,11 @@ def fit_state(state: ModelState, previous: Fit | None = None) -> Fit:
     history = data.history if state.mode == "sharing" and not is_harmful else None
     if history is None and not len(data.labels):
         return Fit(key, indices, is_harmful, None, None, False)
-    unadapted = (
-        previous.unadapted if previous else fit_classifier(labelled._replace(history=history))
+    unadapted = previous.unadapted if previous else None
+    unadapted = unadapted or fit_classifier(
+        labelled._replace(history=history), None, unadapted_local
     )
-    classifier = fit_classifier(data._replace(history=history), unadapted)
+    classifier = fit_classifier(data._replace(history=history), unadapted, local)
     return Fit(key, indices, is_harmful, unadapted, classifier, detect_move(data))
 
 

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from protoblend import SiteModel
 from protoblend.site.model.curve_fit import CurveCounts
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.trust import BlendTrust
@@ -64,3 +65,15 @@ def test_counts_do_not_depend_on_how_calls_split_the_rows_with_a_blend():
         model.apply_blend(create_blend(model.encoder, site.means))
         results.append(np.hstack([*map(model.count_rows, np.split(rows, batch_count))]))
     np.testing.assert_array_equal(*results)
+
+
+def test_fit_that_reuses_the_curve_without_the_blend_gives_the_same_counts():
+    site = ToySite()
+    model = site.train(40, ALL_CLASSES[:12])
+    model.add_unlabelled_rows(site.draw(200)[0])
+    model.apply_blend(create_blend(model.encoder, ToySite(seed=1).means, ALL_CLASSES[:15]))
+    model.fit()
+    model.apply_blend(create_blend(model.encoder, site.means, round=2))
+    rows, _ = site.draw(300)
+    expected = SiteModel.from_records(model.export_records()).estimate_counts(rows)
+    np.testing.assert_array_equal(model.estimate_counts(rows), expected)
