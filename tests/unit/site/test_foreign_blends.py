@@ -175,8 +175,8 @@ async def test_sites_without_names_share_only_with_each_other(create_site, tmp_p
     assert spaces[0] == spaces[2] != spaces[1] == spaces[3]
 
 
-def test_columns_without_names_in_another_order_give_the_upload_of_another_room():
-    """So nothing can detect their order. Only `feature_names` declare it."""
+def test_sites_without_names_keep_their_order_and_never_share_with_named_ones():
+    """Swapped columns give the rows of a room with swapped signals, so only names show them."""
     encoder, names = create_encoder(8), NAMES[::-1]
     [definition] = plan_space(encoder, NAMES, {})[1]
     [unnamed] = plan_space(encoder, None, {})[1]

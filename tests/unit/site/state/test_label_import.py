@@ -3,6 +3,7 @@
 import itertools
 import random
 import time
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -494,3 +495,40 @@ def test_repeated_import_changes_nothing_after_corrections_and_evictions(
             periods, source = draw_periods(generator, end_time), generator.choice("abc")
             add_labels(store, periods, source, replace=generator.random() < 0.15)
             assert add_labels(store, periods, source).changed_sample_count == 0
+
+
+@pytest.mark.parametrize("window_size", [60, 2048])
+@pytest.mark.parametrize("seed", range(3))
+def test_dense_coarse_rows_follow_the_reference_model(tmp_path, monkeypatch, seed, window_size):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
+    generator, reference = random.Random(seed), ReferenceModel()
+    times = np.arange(START, START + 5 * 3600, 20.0)
+    rows = np.random.default_rng(seed).integers(2, size=(len(times), 8)).astype(np.float32)
+    for seconds in times:
+        reference.add_row(seconds)
+    with open_store(tmp_path) as store:
+        store.row_history.add_rows(rows, times)
+        for _ in range(15):
+            periods = draw_periods(generator, START + 5 * 3600)
+            source, replace = generator.choice([None, "a", "b"]), generator.random() < 0.25
+            try:
+                add_labels(store, periods, source, replace)
+            except ValueError as error:
+                if "the earliest label is" not in str(error):
+                    raise
+                continue
+            reference.import_labels(periods, source, replace)
+            assert add_labels(store, periods, source, replace).changed_sample_count == 0
+            expected = reference.get_labels()
+            features, labels, sample_times = store.model.get_samples()
+            assert len(set(sample_times)) == len(sample_times)
+            assert labels.tolist() == [expected[seconds] for seconds in sample_times]
+            assert np.array_equal(features, rows[times.searchsorted(sample_times)])
+            sample_counts = Counter(zip(sample_times // 3600, labels, strict=True))
+            row_counts = Counter(
+                (seconds // 3600, label)
+                for seconds, label in expected.items()
+                if any(start <= seconds < end and new is not None for start, end, new in periods)
+            )
+            for group, row_count in row_counts.items() if window_size > len(times) else ():
+                assert sample_counts[group] >= min(row_count, SAMPLES_PER_LABEL_AND_HOUR)
