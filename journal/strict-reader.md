@@ -48,7 +48,7 @@ just an invalid row.
   generator can still print that.
 - Comparing the ends of cells with every column's name took the room `classroom` for the header cell `room`.
   Only the names of numeric columns are compared that way.
-- The reader was planned at 800 lines, and has about 1,500. Times and their spellings are 400 of them. Refusing
+- The reader was planned at 800 lines, and has 1,580. Times and their spellings are 400 of them. Refusing
   those spellings would have stopped devices that print them.
 
 ## Sites that count already
@@ -74,3 +74,16 @@ Microseconds of CPU for each line, in three alternating runs on a busy machine. 
 | Rows with an ISO time | 22 to 33 | 12.1 to 12.4 |
 | Rows with a device, a date and a time | 45 to 52 | 21.5 to 21.9 |
 | A label file | 15.9 to 17.9 | 11.7 to 11.9 |
+
+The whole agent, with `python benchmarks/agent.py --sections million --baseline PYTHON`, in three alternating runs. The
+new side has the other changes of 0.4.0 too, and the last two runs with labels have later ones than the first.
+
+| A million rows of 16 features | 0.3.1 | 0.4.0 |
+|---|---|---|
+| Counted: CPU seconds | 74.8, 71.2, 69.4 | 70.8, 71.2, 64.0 |
+| Counted: peak MiB | 71, 71, 72 | 74, 73, 73 |
+| Labelled: CPU seconds | 73.6, 79.3, 76.8 | 84.3, 56.2, 58.2 |
+| Labelled: peak MiB | 82, 81, 81 | 82, 82, 83 |
+
+The memory misses the goal of no increase. On 60,000 rows, the peak was 71.0 MiB in 0.3.1, 73.4 just before this reader,
+and 73.4 with it, so the cause lies elsewhere.
