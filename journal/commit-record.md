@@ -47,6 +47,7 @@ the voters change. It checks agreement, durability on a majority, current reads,
 |---|---|
 | Seed 8349: a node with a long losing tail never loaded a checkpoint, because its last index was not below the others' first | Compare the confirmed index |
 | Truncating every byte of the files: a first file that was cut to its magic bytes went unnoticed | Every file but the newest must hold a frame |
+| Real nodes: a full restart just after a rejoin needed a majority of the earlier voters, because no file said that the change was published | That publication gets a frame of its own |
 | Real nodes: after damage to the end of one log, all three etcd members differed. None was used, so none could be replaced, and every node answered 503 | If no majority is equal, one member is used. Any order is safe now |
 
 The last one was a wrong guess: we had expected etcd always to keep an equal majority. Release 0.3.1 noticed that damage

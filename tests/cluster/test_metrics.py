@@ -115,7 +115,7 @@ async def test_every_selector_of_an_alert_rule_matches_a_series(api):
             assert set(alternatives.split("|")) <= {labels[label] for labels in series}
 
 
-async def test_the_commit_log_alone_is_no_quorum(three_node_cluster, api):
+async def test_the_etcd_members_alone_are_no_quorum(three_node_cluster, api):
     """The etcd members of paused nodes still answer, but no upload can reach a second disk."""
 
     def signal_others(signal_number):
@@ -125,7 +125,7 @@ async def test_the_commit_log_alone_is_no_quorum(three_node_cluster, api):
     signal_others(signal.SIGSTOP)
     try:
         await wait_until(lambda: scrape_values(api)["quorum"] == 0)
-        await wait_until(lambda: scrape_values(api)["commit_log"] == 1)
+        await wait_until(lambda: scrape_values(api)["commit_log"] == 0)
         assert scrape_values(api)["quorum"] == 0
     finally:
         signal_others(signal.SIGCONT)

@@ -31,6 +31,7 @@ class RecordWriter:
         self.failure: str | None = None
         # Whether the files continue the record in memory.
         self._is_open = False
+        self._stored_published_index = 0
         self._files = RecordFiles(data_directory)
         self._record, self._signal = follower.record_log.record, follower.record_log.signal
         self._follower = follower
@@ -56,7 +57,7 @@ class RecordWriter:
             stored = await self._run(self._files.load, min_location)
             if stored.damage is None:
                 self._record.replace_chain(*stored[:-1])
-                self._is_open = True
+                self._stored_published_index, self._is_open = stored.published_index, True
             return stored.damage
 
     async def create_files(self) -> None:
@@ -99,8 +100,10 @@ class RecordWriter:
             index = record.durable_index if checkpoint_index is None else checkpoint_index
             chain = record.chain
             if self._has_new_entries() and chain.base_index <= index <= chain.last_index:
+                frame = record.create_frame(checkpoint_index)
                 end = chain.get_position(chain.last_index)
-                await self._run(self._files.append_frame, record.create_frame(checkpoint_index))
+                await self._run(self._files.append_frame, frame)
+                self._stored_published_index = frame.published_index
                 record.set_durable(end)
                 self._signal.notify()
 
@@ -118,7 +121,7 @@ class RecordWriter:
         record = self._record
         if record.disk_id is None or record.chain.contains_position(NULL_POSITION):
             return False
-        return record.durable_index < record.chain.last_index
+        return record.needs_frame(self._stored_published_index)
 
     async def _store_checkpoint(self) -> int:
         """Return the index of a checkpoint on this disk from which the record can continue."""

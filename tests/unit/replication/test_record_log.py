@@ -11,6 +11,7 @@ import pytest
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import LogPage
+from protoblend.commit_log.record.files import RecordFiles
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol.admin import NodeAddress, Versions
 from protoblend.protocol.errors import UnavailableError
@@ -23,6 +24,7 @@ from protoblend.replication.record_writer import RecordWriter
 from protoblend.replication.replica import Replica
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.segments import SegmentStore
+from tests.support.cluster import wait_until
 from tests.support.scripted import MemoryLog
 
 ADDRESSES = {
@@ -178,6 +180,14 @@ async def test_three_histories_with_one_vote_each_end_as_one(create_network):
         log._polled_index = 1
     assert await asyncio.gather(*map(network.read_round, "abc")) == [2] * 3
     assert len({network.followers[name].state.log_digest for name in "abc"}) == 1
+
+
+async def test_a_change_of_the_voters_needs_no_earlier_voter_after_a_restart(
+    create_network, tmp_path
+):
+    network = await create_network()
+    await network.followers["a"].submit(commands.ConfirmBackfill(epoch=0, disk_id="d"))
+    await wait_until(lambda: RecordFiles(tmp_path / "a").load().published_index == 1, 10)
 
 
 async def test_the_record_starts_after_the_entry_that_raises_the_feature_level(create_network):

@@ -130,6 +130,15 @@ class CommitRecord:
         count = bisect.bisect(self._publication_queue, index)
         return self._publication_queue[count - 1] if count else self.chain.base_index
 
+    def needs_frame(self, stored_published_index: int) -> bool:
+        """Return whether the files lack an entry, or the publication of a reconfiguration.
+
+        After a restart, only the earlier voters could publish that entry again.
+        """
+        index = _find_next(self._reconfigurations, stored_published_index)
+        is_published = index is not None and index <= self.published_index
+        return is_published or self.durable_index < self.chain.last_index
+
     def create_frame(self, checkpoint_index: int | None = None) -> Frame:
         """Return what the files lack. Below `chain.base_index`, they start at a checkpoint."""
         index = self.durable_index if checkpoint_index is None else checkpoint_index
