@@ -27,7 +27,7 @@ _MIN_VARIANCE_SCORER_COUNT = 4
 # stand for. More scorers do not reduce that bias, so a margin allows for it: by these shares of a
 # site's error and of its gain.
 _OWN_BIAS_SHARES = 0.1, 0.3
-_LEVEL_BIAS_SHARES = 0.15, 0.25
+_LEVEL_BIAS_SHARES = 0.1, 0.25
 # In people. With this limit, a few scorers with huge changes do not hide the others' agreement.
 _MAX_SHIFT = 0.5
 # `[label level, scored level]` weights, linear in the logarithm of 1 + level.
