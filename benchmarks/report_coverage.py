@@ -24,7 +24,7 @@ from protoblend.commit_log.outcomes import OutcomeHistory
 from protoblend.node.state.views.report.builder import build_report
 from protoblend.node.state.views.report.recorder import summarize_round
 from protoblend.protocol.rounds import RoundRecord
-from protoblend.protocol.scores import NO_BLEND, PENDING
+from protoblend.protocol.scores import NO_BLEND
 from protoblend.protocol.uploads import SCORES_TAG
 from protoblend.simulation.fleets.scenarios import GENERATORS
 from protoblend.simulation.fleets.schedules import SCHEDULES, draw_day
@@ -145,10 +145,9 @@ class PilotSite:
             self.model.add_samples(*self._late_samples)
 
     def build_upload(self):
-        """A site with many features needs several uploads to score itself."""
-        while (upload := self.model.build_upload(self.tags)).tags[SCORES_TAG].endswith(PENDING):
-            pass
-        return upload
+        """A site needs several uploads to score itself."""
+        upload = self.model.build_upload(self.tags)
+        return upload if self.model._scoring.data is None else self.build_upload()
 
     def measure_gain(self):
         if self.model.build_upload(self.tags).tags[SCORES_TAG] == NO_BLEND:

@@ -34,7 +34,7 @@ async def test_a_run_gives_a_report_of_the_gain_by_labels(start_cluster):
     cluster_option = ("--cluster", local.directory)
     assert "unknown" in run_cli("report", *cluster_option, "--by-labels").stdout
     result = run_cli(
-        "simulate", *cluster_option, "--sites", 40, "--rounds", 2, "--round-interval", 8
+        "simulate", *cluster_option, "--sites", 40, "--rounds", 3, "--round-interval", 6
     )
     assert "too short" not in result.stderr
 

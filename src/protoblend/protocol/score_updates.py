@@ -17,10 +17,12 @@ def keep_published_scores(upload: Upload, previous: Upload | None) -> Upload:
     if previous is None or previous.space != upload.space:
         return upload
     old, new = (parse_scores(item.tags.get(SCORES_TAG, "")) for item in (previous, upload))
-    if not old or not new or old.level != new.level or not previous.tags.keys() >= {*_TAGS}:
+    if not (old and old.gains and new and old.level == new.level and {*_TAGS} <= {*previous.tags}):
         return upload
     is_pending = upload.tags[SCORES_TAG].endswith(PENDING)
-    if not is_pending and not (new.gains and _has_near_scores(upload, previous)):
+    if not is_pending and not (
+        new.gains and {*_TAGS} <= {*upload.tags} and _has_near_scores(upload, previous)
+    ):
         return upload
     tags = dict(sorted((upload.tags | {name: previous.tags[name] for name in _TAGS}).items()))
     return msgspec.structs.replace(upload, tags=tags) if len(tags) <= MAX_TAG_COUNT else upload

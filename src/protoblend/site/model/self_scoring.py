@@ -40,9 +40,9 @@ _SCATTERED_SAMPLE_COUNT = 12
 _MAX_TEST_SAMPLE_COUNT = 512
 # The filter needs consecutive rows.
 _TEST_RUN_LENGTH = 64
-# An upload runs this many trials divided by the squared dimension: all 12 up to 181 features, and 6
-# with 256. That bounds a round's CPU time.
-_TRIAL_BUDGET = 6 * 256**2
+# Of up to 12 trials, an upload runs at most 6, and at most the budget over the squared dimension.
+# That bounds a round's CPU time.
+_MAX_UPLOAD_TRIAL_COUNT, _TRIAL_BUDGET = 6, 4 * 256**2
 
 
 class _Split(NamedTuple):
@@ -65,10 +65,10 @@ class Scoring(NamedTuple):
     data: SiteData | None
     trials: tuple[_Trial, ...]
     errors: tuple[float, ...]
-    # Of the last scoring that finished: `[split, (alone, with the blend)]` MAEs. The last splits
-    # are for `SCORED_LEVELS`, and the others have the site's own labels. Without a blend, there are
-    # only the latter, and one column. None until a scoring has finished.
-    results: Floats | None
+    # The latest MAEs, without the blend and then with it, if there was one. They may be from an
+    # earlier state. The first are with the site's own labels, and the others for `SCORED_LEVELS`.
+    own_errors: tuple[float, ...] = ()
+    level_errors: tuple[float, ...] = ()
     # The curve of the last trial. A trial with the blend follows one without it, and needs it too.
     curve: CurveFit | None = None
 
@@ -79,35 +79,39 @@ def advance_scoring(state: ModelState, scoring: Scoring | None) -> Scoring:
     if scoring is None or (scoring.data is None and not scoring.key.is_near(key)):
         data = collect_data(state).select_last_runs(0)
         trials = _plan_trials(data, state.window.samples["time"])
-        scoring = Scoring(key, data, trials, (), scoring.results if scoring else None)
+        results = (scoring.own_errors, scoring.level_errors) if scoring and trials else ()
+        scoring = Scoring(key, data if trials else None, trials, (), *results)
     if scoring.data is None:
         return scoring
-    data = scoring.data
-    trial_count = max(_TRIAL_BUDGET // data.samples.rows.shape[1] ** 2, 1)
-    next_trials = scoring.trials[len(scoring.errors) :][:trial_count]
-    errors, curve = scoring.errors, scoring.curve
-    for trial in next_trials:
+    data, trials, errors, curve = scoring.data, scoring.trials, scoring.errors, scoring.curve
+    trial_count = min(_TRIAL_BUDGET // data.samples.rows.shape[1] ** 2, _MAX_UPLOAD_TRIAL_COUNT)
+    for trial in trials[len(errors) :][: trial_count or 1]:
         error, curve = _run_trial(data, trial, curve if trial.uses_blend else None)
         errors += (error,)
-    if len(errors) < len(scoring.trials):
-        return scoring._replace(errors=errors, curve=curve)
-    return Scoring(scoring.key, None, (), (), np.reshape(errors, (-1, 2 if data.history else 1)))
+    scoring = scoring._replace(errors=errors, curve=curve)
+    own_count = len(trials) - (2 * len(SCORED_LEVELS) if data.history else 0)
+    if len(errors) >= own_count:
+        means = np.reshape(errors[:own_count], (-1, 2 if data.history else 1)).mean(axis=0)
+        scoring = scoring._replace(own_errors=tuple(means))
+    if len(errors) == len(trials):
+        scoring = scoring._replace(
+            data=None, trials=(), curve=None, level_errors=errors[own_count:]
+        )
+    return scoring
 
 
 def build_score_tags(state: ModelState, scoring: Scoring, uses_blend: bool) -> dict[str, str]:
     """`uses_blend` says whether the site counts with its blend."""
-    labels, results = state.window.samples["label"], scoring.results
-    scores, tags = LabelScores(compute_label_level(np.unique(labels).tolist())), {}
-    if results is not None and len(results):
-        own_count = len(results) - len(SCORED_LEVELS) * (results.shape[1] - 1)
-        own_errors = results[:own_count].mean(axis=0)
-        tags[ERROR_TAG] = f"{own_errors[-1 if uses_blend else 0]:.1f}"
-        if len(own_errors) > 1 and state.history:
-            tags[GAIN_TAG] = f"{own_errors[0] - own_errors[1]:z.2f}"
-            alone, shared = results[own_count:].T
-            scores = scores._replace(errors=tuple(shared), gains=tuple(alone - shared))
-    suffix = f" {PENDING}" if scoring.data is not None and not scores.gains else ""
-    return tags | {SCORES_TAG: format_scores(scores) + suffix if state.history else NO_BLEND}
+    errors, tags = scoring.own_errors[: 2 if state.history else 1], {}
+    if errors:
+        tags[ERROR_TAG] = f"{errors[-1 if uses_blend else 0]:.1f}"
+    if len(errors) > 1:
+        tags[GAIN_TAG] = f"{errors[0] - errors[1]:z.2f}"
+    level = compute_label_level(np.unique(state.window.samples["label"]).tolist())
+    alone, shared = np.reshape(scoring.level_errors, (-1, 2)).T
+    text = format_scores(LabelScores(level, tuple(shared), tuple(alone - shared)))
+    suffix = f" {PENDING}" if scoring.data is not None and not scoring.level_errors else ""
+    return tags | {SCORES_TAG: text + suffix if state.history else NO_BLEND}
 
 
 def _plan_trials(data: SiteData, times: Floats) -> tuple[_Trial, ...]:

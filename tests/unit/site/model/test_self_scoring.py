@@ -41,6 +41,12 @@ def apply_blend(model, means=None, round_number=1):
     return model
 
 
+def score_model(model):
+    """Return the tags of the second upload, by which a site with few features has scored itself."""
+    model.build_upload()
+    return model.build_upload().tags
+
+
 @pytest.mark.parametrize(
     ("labels", "level"),
     [
@@ -70,22 +76,22 @@ def test_the_error_includes_what_differs_from_period_to_period():
 def test_a_wrong_blend_shows_in_the_score_without_labels(labels):
     model = create_model(labels)
     right, wrong = (
-        parse_scores(apply_blend(copy.copy(model), means).build_upload().tags[SCORES_TAG])
+        parse_scores(score_model(apply_blend(copy.copy(model), means))[SCORES_TAG])
         for means in (create_means(16), create_means(16)[::-1])
     )
     assert right.gains[0] > 2 > 0 > wrong.gains[0]
     assert right.errors[0] < 0.5 < 3 < wrong.errors[0]
 
 
-def test_a_site_with_many_features_spreads_its_trials_over_uploads():
+def test_a_site_spreads_its_trials_over_uploads():
     model = apply_blend(create_model(DOOR_COUNTER_LABELS, 256))
-    first, second = (model.build_upload() for _ in range(2))
-    assert (first.tags[SCORES_TAG], GAIN_TAG in first.tags) == ("10 pending", False)
-    assert parse_scores(second.tags[SCORES_TAG]).gains
+    first, _, third = (model.build_upload() for _ in range(3))
+    assert (first.tags[SCORES_TAG], GAIN_TAG in first.tags) == ("10 pending", True)
+    assert parse_scores(third.tags[SCORES_TAG]).gains
     # A restarted site repeats what it has published until it has scored itself again.
     restarted = SiteModel.from_records(model.export_records())
-    for _ in range(2):
-        assert keep_published_scores(restarted.build_upload(), second) == second
+    for _ in range(3):
+        assert keep_published_scores(restarted.build_upload(), third) == third
 
 
 @pytest.mark.parametrize(
