@@ -19,6 +19,13 @@ a command that is blocked on a pipe for ever must not fill the nodes' disks.
 Below feature level 5, or after such a stall, rounds can still expire. The oldest ones are then expired in the backup too. A gap makes
 the command name the rounds and exit with status 1.
 
+**Wrong guess.** The first version failed if it could not commit the pin. So a node whose disk refused writes could not be backed up,
+although 0.3.1 could do that. Such a cluster closes no round either, so the backup now continues without the pin, and tries again
+each minute. If a round expires meanwhile, the backup reports it as above.
+
+**SIGTERM** left the temporary file, with the CA's key, and the pin. A backup to a file now handles it like SIGINT. A stream keeps the
+default action, because an orderly exit would flush to a pipe that may be stalled.
+
 ## Standard output
 
 `backup -` used to create a file named `-`, with the CA's key in it. Python's `zipfile` can write to a pipe, but then leaves the sizes

@@ -76,7 +76,10 @@ would lock a real site out, and ignoring them revives a token if `--nodes` was u
 knows which, so `restore` refuses and asks for `--cluster` or `--ignore`. A rehearsal that changed no token, or was deleted,
 needs no option. A successor with new tokens is no longer followed either: the error names it.
 
-**The admin token** seals the site keys, so a restore cannot drop it. If another source has replaced it, `restore` refuses.
+**The admin token** seals the site keys, so a restore cannot drop it. The first design refused if another source had withdrawn
+it. The only way forward was `--trust-backup-tokens`, which every restore after lost disks needs anyway, and the restored cluster then
+accepted the withdrawn token. But the restore has that token, so it now unseals the keys, adds one, and seals them to a new token, as
+`secrets rotate admin` does. It refuses only if no directory has the withdrawn token.
 
 **Wrong guesses,** each found by a test or by reading a release's source.
 
@@ -87,6 +90,9 @@ needs no option. A successor with new tokens is no longer followed either: the e
   the digests of the entries that it has applied.
 - The rule for old data also hid differences: a token that only the earlier cluster had issued looked replaced. Only certain
   withdrawals are now left out of the output.
+- A site that one cluster revoked or deleted, while the named one rotated its token, stayed valid without a line in the
+  output: no token of the named cluster was withdrawn, and the other had none to lose. It is now printed.
+- The audit action `sites rotate --keep-uploads` did not mark disks that lack it as an old copy.
 
 **What remains.** A withdrawal without a hash passes into a restored cluster only if some source still had the token, or its
 record. A later restore that names a third cluster must read the original source again.

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import shutil
+import socket
 import subprocess
 import sys
 
@@ -77,6 +78,22 @@ def test_a_streamed_backup_outlasts_retention_and_restores(start_cluster, new_di
     (path := tmp_path / "backup.zip").write_bytes(content)
     assert "Missing" not in run_cli("restore", path, new_directory, "--nodes", 1).stdout
     assert_receipts_exist(load_cluster(new_directory), tokens, receipts)
+
+
+async def test_a_terminated_backup_leaves_no_copy_of_the_secrets(start_cluster, tmp_path):
+    local, directory = start_cluster(1), tmp_path / "backups"
+    directory.mkdir()
+    local.stop()
+    arguments = "backup", directory / "backup.zip", "--cluster", local.directory
+    with (
+        # The command waits for this port's TLS handshake.
+        socket.create_server((local.cluster.nodes[0].host, local.cluster.nodes[0].port)),
+        subprocess.Popen([sys.executable, "-m", "protoblend.cli", *arguments]) as process,
+    ):
+        await wait_until(lambda: any(path.stat().st_size for path in directory.iterdir()))
+        process.terminate()
+    assert process.returncode == 130
+    assert not list(directory.iterdir())
 
 
 def test_restore_keeps_tokens_and_receipts_and_never_reuses_a_version(

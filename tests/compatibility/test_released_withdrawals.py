@@ -95,4 +95,4 @@ def test_beside_a_node_of_0_3_1_a_backup_works_and_keeping_uploads_is_refused(tm
         run_cli("sites", "enroll", "bus", *option)
         assert "Wrote" in run_cli("backup", tmp_path / "backup.zip", *option).stdout
         result = run_cli("sites", "rotate", "bus", "--keep-uploads", *option, expected_status=1)
-        assert "keep_uploads" in result.stderr
+        assert "upgrade every node to 0.4.0 first" in result.stderr

@@ -12,7 +12,7 @@ from protoblend.admin.backup import histories, restoration
 from protoblend.admin.backup.backups import RestoreOptions, create_backup, restore_backup
 from protoblend.admin.backup.recovery import recover_cluster
 from protoblend.admin.provisioning import bundles
-from protoblend.commit_log import commands
+from protoblend.commit_log import commands, sealing
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.voters import Membership, Voter
@@ -72,18 +72,20 @@ class OfflineCluster:
 
     def change_operator(self, action, name, token=None):
         operators = dict(self.state.operators)
+        key_count = self.state.site_key_count + (action != "operators add")
         if action == "operators remove":
             del operators[name]
         else:
-            verifier = compute_verifier((token or create_operator_token()).encode())
-            operators[name] = commands.Operator("admin", 0.0, verifier, b"")
+            token = token or create_operator_token()
+            operator = sealing.create_operator(token.encode(), "admin", 0.0)
+            operators[name] = sealing.seal_site_keys(operator, [bytes(32)] * key_count)
         self.apply_command(
             commands.ChangeOperators,
             action,
             "" if name == "admin" else name,
             previous_revision=self.state.operators_revision,
             operators=operators,
-            site_key_count=self.state.site_key_count + (action != "operators add"),
+            site_key_count=key_count,
         )
 
     def rotate_admin_token(self):

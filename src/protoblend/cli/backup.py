@@ -58,6 +58,8 @@ def back_up_cluster(
     is_stream = Path(file) == Path("-")
     if is_stream and sys.stdout.isatty():
         raise AdminError("FILE is '-', but standard output is a terminal; redirect it")
+    if not is_stream:
+        _interrupt_on_termination()
     target = sys.stdout.buffer if is_stream else Path(file)
     name, report = ("the backup", print_notice) if is_stream else (file, print_line)
     try:

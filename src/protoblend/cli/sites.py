@@ -148,8 +148,17 @@ def rotate_tokens(
     as_json: JsonOption = False,
 ) -> None:
     """Print new tokens for sites, and withdraw their old tokens and uploads."""
+    from protoblend.commit_log.commands import FEATURE_LEVEL_0_4_0
     from protoblend.protocol.admin import SiteFilter
 
+    if keep_uploads:
+        # A node of 0.3.1 would refuse an unknown field, without the cause.
+        level = call_cluster(cluster, lambda client: client.get_versions()).current.feature_level
+        if level < FEATURE_LEVEL_0_4_0:
+            raise AdminError(
+                f"--keep-uploads needs feature level {FEATURE_LEVEL_0_4_0}, but the cluster has "
+                f"level {level}; upgrade every node to 0.4.0 first"
+            )
     if shown_to is None:
         all_ids = list(_collect_sites(site_ids, file))
     elif site_ids or file:

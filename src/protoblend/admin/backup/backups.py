@@ -115,6 +115,8 @@ async def create_backup(client: AdminClient, target: Path | IO[bytes]) -> Backup
 def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Restoration:
     """Create the cluster `directory` from a backup."""
     require_new_directory(directory)
+    if path.is_fifo():
+        raise AdminError(f"{path} is a pipe, but a restore must seek; save the backup to a file")
     with (
         open_scratch_directory(directory.resolve().parent) as scratch_directory,
         archives.open_archive(

@@ -29,8 +29,7 @@ class RetentionPin:
         self._renewal_time = 0.0
 
     async def __aenter__(self) -> Self:
-        self._renewal_time = time.monotonic()
-        await self._client.pin_retention(self._pin_id)
+        await self._renew_lease()
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -40,8 +39,13 @@ class RetentionPin:
 
     async def renew_if_due(self) -> None:
         if time.monotonic() - self._renewal_time >= _PIN_RENEWAL_SECONDS:
-            self._renewal_time = time.monotonic()
+            await self._renew_lease()
+
+    async def _renew_lease(self) -> None:
+        # A commit log that cannot be written closes no round either, and can still be backed up.
+        with contextlib.suppress(UnavailableError):
             await self._client.pin_retention(self._pin_id)
+        self._renewal_time = time.monotonic()
 
 
 class RoundDownload:

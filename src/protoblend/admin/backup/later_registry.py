@@ -54,6 +54,8 @@ class LaterRegistry(NamedTuple):
     keeps_blends: bool
     # Of every cluster that was read, and of the backup.
     highest_round: int
+    # `registry` still has that token, because the site keys are sealed to it.
+    is_admin_token_withdrawn: bool
 
     @property
     def is_complete(self) -> bool:
@@ -97,6 +99,8 @@ def build_later_registry(reader: HistoryReader) -> LaterRegistry:
         highest_round=max(
             [reader.highest_round, *(get_highest_round(s.registry) for s in sources)]
         ),
+        is_admin_token_withdrawn=ADMIN_NAME
+        in find_recorded_withdrawals(registry, registry).operator_names,
     )
 
 
@@ -127,11 +131,6 @@ def unite_withdrawals(
             conflicts.append(
                 f"tokens were changed in {source.link.directory}, which was restored from this "
                 f"cluster; {_describe_choice(source.link)}"
-            )
-        if ADMIN_NAME in withdrawn.operator_names:
-            conflicts.append(
-                f"the admin token was replaced in {source.name}, and would work again; run "
-                "`protoblend secrets rotate admin` right after the restore"
             )
     registry.withdrawn_token_hashes = b"".join(hashes)
     registry.has_all_token_hashes = all(other.has_all_token_hashes for other in registries)
@@ -178,7 +177,7 @@ def _is_included(registry: Registry, base: Registry) -> bool:
 
 
 def _withdraw_tokens(registry: Registry, holders: TokenHolders) -> None:
-    """The token of `admin` stays valid, because the site keys are sealed to it."""
+    """`replace_admin_token` withdraws the token of `admin`, which must remain an operator."""
     for site_id in holders.site_ids:
         registry.sites[site_id] = replace(registry.sites[site_id], revoked=True, verifier=b"")
     for name in holders.operator_names - {ADMIN_NAME}:
@@ -197,7 +196,15 @@ def _describe_differences(
 ) -> list[str]:
     other, name = source.registry, source.name
     # Without an audit entry of its own, `other` differs only by the later changes of `base`.
-    has_changes = any(entry.action.startswith("sites ") for entry in list_own_entries(other, base))
+    own_entries = list_own_entries(other, base)
+    has_changes = any(entry.action.startswith("sites ") for entry in own_entries)
+    removed_ids = {
+        site_id
+        for entry in own_entries
+        if entry.action in ("sites revoke", "sites delete")
+        for site_id in entry.decode_entry().detail.split(", ")
+        if base.has_token(site_id) and not other.has_token(site_id)
+    }
     shared_ids = base.sites.keys() & other.sites.keys() if has_changes else set()
     rows: list[tuple[Iterable[str], str, str]] = [
         (
@@ -212,12 +219,22 @@ def _describe_differences(
             "for each admin.",
         ),
         (
+            withdrawn.operator_names & {ADMIN_NAME},
+            f"Replaced, because {name} has withdrawn its token",
+            "The new one is in admin.token of the new directory.",
+        ),
+        (
+            removed_ids - withdrawn.site_ids,
+            f"Not revoked, although {name} has revoked or deleted them with another token",
+            "Check whether they need `protoblend sites revoke`.",
+        ),
+        (
             dropped.site_ids,
             f"Not kept: the tokens that only {name} has for the sites",
             "If a device has one, give it the token from `protoblend sites enroll`.",
         ),
         (
-            dropped.operator_names,
+            dropped.operator_names - {ADMIN_NAME},
             f"Not kept: the tokens that only {name} has for the operators",
             "Add each one again that should have a token.",
         ),

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from protoblend.admin.backup import lineage
 from protoblend.admin.backup.histories import History
 from protoblend.admin.backup.later_registry import LaterRegistry
+from protoblend.admin.backup.restored_admin import replace_admin_token
 from protoblend.admin.backup.restored_bundles import write_restored_bundles
 from protoblend.admin.backup.withdrawn_tokens import TokenHolders
 from protoblend.admin.client.saved_registry import save_registry
@@ -105,6 +106,8 @@ def create_restored_cluster(
         config,
         source.survivor_directories,
     )
+    if later.is_admin_token_withdrawn:
+        replace_admin_token(state, staging_directory, old_cluster.directory)
     data_directories = [
         cluster.get_bundle_directory(node.name) / DEFAULT_FILES.data_directory
         for node in cluster.aggregators

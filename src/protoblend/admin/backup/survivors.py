@@ -33,7 +33,7 @@ _LOG_FILE = "commit-log.sqlite"
 # A node of any release confirms these only once a majority has stored a checkpoint.
 _CHECKPOINTED_ACTIONS = {
     *("sites revoke", "sites rotate", "sites exclude", "sites delete"),
-    *("operators remove", "secrets rotate admin"),
+    *("sites rotate --keep-uploads", "operators remove", "secrets rotate admin"),
 }
 
 

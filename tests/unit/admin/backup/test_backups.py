@@ -289,6 +289,23 @@ def test_a_streamed_backup_can_be_repaired_like_a_file(machine, prod):
     assert machine.restoration.incomplete_rounds == []
 
 
+def test_a_commit_log_that_cannot_be_written_is_backed_up_without_a_pin(machine, prod):
+    client, path = create_pinning_client(machine, prod, lambda: None), machine.create_path("backup")
+    error = UnavailableError("commit log: disk I/O error")
+    client.pin_retention.side_effect = client.release_retention.side_effect = error
+    backup = asyncio.run(create_backup(client, path))
+    assert backup.closed_round_count == len(prod.state.closed_rounds) > 0
+    machine.restore_backup(path, prod)
+    assert machine.restoration.incomplete_rounds == []
+
+
+def test_a_pipe_is_not_reported_as_a_damaged_backup(machine, prod):
+    os.mkfifo(path := machine.create_path("pipe"))
+    descriptor = os.open(path, os.O_RDWR)
+    with open(descriptor, "wb"), pytest.raises(AdminError, match="save the backup to a file"):
+        machine.restore_backup(path, prod)
+
+
 def test_a_failed_stream_is_no_archive_and_releases_its_pin(machine, prod):
     def fail_request():
         raise OSError(errno.ECONNRESET, "reset")

@@ -21,6 +21,7 @@ from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.membership.disk.identity import Disk, DiskRecord, Progress
+from protoblend.protocol.tokens import create_operator_token
 
 # Level 4 stores no hash of a withdrawn token.
 pytestmark = pytest.mark.parametrize("feature_level", [4, 5])
@@ -216,12 +217,40 @@ def test_an_operator_that_another_source_removed_stays_removed(machine, prod):
     assert machine.restore_backup(backup, third).state.operators == third.state.operators
 
 
-def test_an_admin_token_that_another_source_replaced_needs_trust(machine, prod):
+@pytest.mark.parametrize("trusts", [False, True])
+def test_an_admin_token_that_another_source_withdrew_is_replaced_once(machine, prod, trusts):
     backup, second = diverge_clusters(machine, prod, prod.rotate_admin_token)
     second.stop()
-    with pytest.raises(AdminError, match="the admin token was replaced in the backup"):
-        machine.restore_backup(backup, second)
-    assert machine.restore_backup(backup, second, trusts=True).accepts_admin_token()
+    third = machine.restore_backup(backup, second, trusts=trusts)
+    assert third.accepts_admin_token()
+    assert third.state.operators["admin"].verifier != second.state.operators["admin"].verifier
+    assert third.state.site_key_count == second.state.site_key_count + 1
+    [difference] = machine.restoration.later.differences
+    assert difference.startswith("Replaced, because the backup has withdrawn its token: admin.")
+    third.stop()
+    assert machine.restore_backup(backup, third).state.operators == third.state.operators
+
+
+def test_a_withdrawn_admin_token_is_needed_for_the_site_keys(machine, prod):
+    backup, second = diverge_clusters(machine, prod, prod.rotate_admin_token)
+    second.stop()
+    path = second.directory / "admin.token"
+    token = path.read_text()
+    path.write_text(create_operator_token())
+    with pytest.raises(AdminError, match=f"put it into {path}"):
+        machine.restore_backup(backup, second, trusts=True)
+    path.write_text(token)
+    assert machine.restore_backup(backup, second).accepts_admin_token()
+
+
+@pytest.mark.parametrize("action", ["revoke", "delete"])
+def test_a_site_that_another_source_removed_with_an_older_token_is_printed(machine, prod, action):
+    backup, second = diverge_clusters(machine, prod, lambda: prod.change_site(action, "a"))
+    token = second.issue_token("a")
+    second.stop()
+    assert token in machine.restore_backup(backup, second).list_tokens()
+    [difference] = machine.restoration.later.differences
+    assert "the backup has revoked or deleted them with another token: a." in difference
 
 
 def test_a_revocation_without_an_audit_entry_is_kept(machine, prod):
@@ -301,6 +330,20 @@ def test_an_old_copy_of_the_disks_is_no_proof(machine, prod, evidence):
     else:
         save_registry(prod.directory, encode_state(prod.state))
     prod.change_site("revoke", "a")
+    prod.lose_disk()
+    old_copy.rename(prod.data_directory)
+    with pytest.raises(AdminError, match="cannot find every revocation"):
+        machine.restore_backup(backup, prod)
+
+
+@pytest.mark.parametrize("action", ["sites rotate", "sites rotate --keep-uploads"])
+def test_disks_that_lack_a_saved_rotation_are_an_old_copy(machine, prod, action):
+    backup = prod.create_backup()
+    old_copy = shutil.copytree(prod.data_directory, machine.create_path("data"))
+    token = commands.TokenRecord("a", prod.state.get_next_generation("a"), bytes(16))
+    fields = {"key_index": prod.state.site_key_count - 1, "tokens": [token], "cohorts": {}}
+    prod.apply_command(commands.IssueTokens, action, "a", **fields)
+    save_registry(prod.directory, encode_state(prod.state))
     prod.lose_disk()
     old_copy.rename(prod.data_directory)
     with pytest.raises(AdminError, match="cannot find every revocation"):

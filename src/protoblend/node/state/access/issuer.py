@@ -3,18 +3,16 @@
 import asyncio
 import functools
 import itertools
-import secrets
 import time
 from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from protoblend.commit_log import commands
+from protoblend.commit_log import commands, sealing
 from protoblend.commit_log.commands import AuditRecord, Operator, TokenRecord
 from protoblend.commit_log.state import ClusterState
 from protoblend.membership.upgrades import get_upgrade_reason
-from protoblend.node.state.access import sealing
 from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
 from protoblend.node.state.access.bundle_secrets import BundleSecrets
 from protoblend.node.state.access.changes import ChangeCommitter, ChangeRequest
@@ -23,8 +21,6 @@ from protoblend.protocol.admin import Cohort, OperatorRole, SiteChange
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.replication.follower import LogFollower
-
-_SITE_KEY_SIZE_BYTES = 32
 
 
 class _Issue(NamedTuple):
@@ -161,7 +157,7 @@ class Issuer:
     async def rotate_site_key(self, request: ChangeRequest, audit: AuditRecord) -> None:
         """Derive later tokens from a new key. Earlier tokens stay valid."""
         await self._change_operators(
-            request, lambda _, keys: keys.append(_create_site_key()), audit
+            request, lambda _, keys: keys.append(sealing.create_site_key()), audit
         )
 
     async def import_secrets(self) -> None:
@@ -206,7 +202,7 @@ class Issuer:
             change(operators, keys)
             # A former admin token may have unsealed the present keys, so later tokens need another.
             if _get_admin_verifiers(state.operators) - _get_admin_verifiers(operators):
-                keys.append(_create_site_key())
+                keys.append(sealing.create_site_key())
             return _create_operator_change(state, operators, keys, audit), None
 
         await self.committer.commit_change(request, prepare_change)
@@ -222,7 +218,7 @@ class Issuer:
             admin = sealing.create_operator(admin_token, "admin", time.time())
             await self._follower.submit(
                 _create_operator_change(
-                    state, {tokens.ADMIN_NAME: admin}, [*keys, _create_site_key()], None
+                    state, {tokens.ADMIN_NAME: admin}, [*keys, sealing.create_site_key()], None
                 )
             )
 
@@ -251,10 +247,6 @@ def _is_too_large(command: commands.Command) -> bool:
 
 def _get_admin_verifiers(operators: dict[str, Operator]) -> set[bytes]:
     return {operator.verifier for operator in operators.values() if operator.role == "admin"}
-
-
-def _create_site_key() -> bytes:
-    return secrets.token_bytes(_SITE_KEY_SIZE_BYTES)
 
 
 def _create_token_record(

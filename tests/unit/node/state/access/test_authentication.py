@@ -8,9 +8,10 @@ import pytest
 from cryptography.exceptions import InvalidTag
 
 from protoblend.admin.provisioning.bundles import create_cluster
+from protoblend.commit_log import sealing
 from protoblend.commit_log.registry import SiteRecord
 from protoblend.config.node import load_node_bundle
-from protoblend.node.state.access import authentication, sealing
+from protoblend.node.state.access import authentication
 from protoblend.node.state.access.authentication import Authenticator, SiteCredential
 from protoblend.node.state.access.bundle_secrets import BundleSecrets
 from protoblend.protocol.errors import ProblemError

@@ -12,9 +12,8 @@ import pytest
 from aiohttp import StreamReader
 from aiohttp.test_utils import make_mocked_request
 
-from protoblend.commit_log import commands
+from protoblend.commit_log import commands, sealing
 from protoblend.commit_log.snapshots import decode_state, encode_state
-from protoblend.node.state.access import sealing
 from protoblend.node.state.access.authentication import Authenticator
 from protoblend.node.state.access.issuer import Issuer
 from protoblend.node.state.rounds.clock import RoundClock

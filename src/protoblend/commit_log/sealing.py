@@ -4,6 +4,7 @@ A node can therefore derive site tokens only while it handles an admin's request
 """
 
 import hmac
+import secrets
 
 import msgspec
 from cryptography.hazmat.primitives import hpke
@@ -20,6 +21,11 @@ _CONTEXT = b"protoblend site keys 1"
 _MAX_KEY_COPY_COUNT = 4096
 # Each list has a new key, which encrypts nothing else.
 _NONCE = bytes(12)
+_SITE_KEY_SIZE_BYTES = 32
+
+
+def create_site_key() -> bytes:
+    return secrets.token_bytes(_SITE_KEY_SIZE_BYTES)
 
 
 def create_operator(token: bytes, role: OperatorRole, created_at: float) -> Operator:
