@@ -20,3 +20,5 @@ That took `crowded` from 2.36 to 2.10, and its `motion` version from 2.97 to 1.9
 
 **Tests.** `test_interval_of_a_full_room_without_labels_covers_a_crowd_that_is_quiet_at_times`.
 `test_adapting_does_not_raise_the_error_of_a_full_room_without_labels` is expected to fail.
+
+**Later.** [ok-status](ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.

@@ -16,3 +16,5 @@ a change of gain can still be counted as people.
 `whole_days --quick --fleets 2` with 0, 30 and 100 labels: the MAE of occupied rows stayed at 1.94, 1.12
 and 0.80. That of empty rows with 30 labels rose from 0.01 to 0.04, and to 0.13 for `hotel`. That is
 [fixed](bug-empty-rows-nearer-to-class-1.md).
+
+**Later.** [ok-status](ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.

@@ -60,3 +60,5 @@ A line in `compute_class_positions`, which saturates, counted this case as 6. It
 Neither fix changes a figure of docs/accuracy.md. All 18 short-run cases were measured again, with the same MAE, coverage
 and width. The whole days were not counted again. In 380 of their 720 fleets with occupied rows, the scored site
 labelled class 0, and in the other 340 its fitted `min_known_count` was 0.
+
+**Later.** [ok-status](ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.

@@ -17,3 +17,5 @@ A fix of those nine was [tried and undone](bug-unmoved-site-reports-move.md).
 
 **Tests.** `test_move_to_another_room_is_noticed` and `test_steady_count_far_beyond_the_labels_is_no_move`.
 The two tests between them show what is open.
+
+**Later.** [ok-status](ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.

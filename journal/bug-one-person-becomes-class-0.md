@@ -15,3 +15,5 @@ empty room with labels of 4 to 6 counted 0.9, where 0.3.0 was right. An empty ro
 
 **Tests.** `test_interval_covers_one_person_near_an_extrapolated_class_0`.
 `test_one_person_near_an_extrapolated_class_0_is_counted` is expected to fail.
+
+**Later.** [ok-status](ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.

@@ -32,3 +32,5 @@ counts both sites of the test as 0, but harms others.
 
 **Tests.** `test_interval_of_an_undetected_empty_room_includes_zero`.
 `test_empty_room_is_not_counted_as_a_crowd_with_only_high_labels` is expected to fail.
+
+**Later.** [ok-status](ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.

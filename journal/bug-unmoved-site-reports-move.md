@@ -20,3 +20,5 @@ Its 11 sites have a drift as large as the offset of a similar room.
 
 **Tests.** `test_mostly_empty_room_without_its_label_is_no_move` is expected to fail. See also
 `test_move_is_noticed_without_a_label_of_the_empty_room`.
+
+**Later.** [ok-status](ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.

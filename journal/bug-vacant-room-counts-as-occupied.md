@@ -12,3 +12,5 @@ itself can still be wrong: an offset from the peers cannot be told from people
 ([block-means](block-means.md) has the attempts), and the status is `uncalibrated`.
 
 **Test.** `test_interval_of_a_vacant_room_without_labels_includes_zero`.
+
+**Later.** [ok-status](ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.

@@ -3,13 +3,14 @@
 import argparse
 import itertools
 import re
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.accuracy import recordings, signal_statistics, whole_days
+from benchmarks.accuracy import recordings, sharing, signal_statistics, whole_days
 from benchmarks.accuracy.day_fleets import CONDITIONS, RECORDED_SOURCE, SCHEDULE_NAMES, DayCase
 from benchmarks.accuracy.references import measure_central_trees
 from benchmarks.accuracy.results import format_table
@@ -30,6 +31,10 @@ _METHODS = ("constant", "ridge", "none", "peer")
 _RECORDED_ROWS = ("ridge", "best local", "best central", "none", "peer", "peer, coverage")
 _SCENARIOS = ("deployment", "standard", "wrong_tags", "gain_change", "mostly_empty", "faulty")
 _SEEDS = (401, 402)
+# No constant of the site model was chosen on these labels and fleets.
+_SHARING_SEED, _SHARING_FLEET_SEED = 1, 402
+_SHARING_ROWS_PER_HOUR, _SHARING_SITE_COUNT = 300, 100
+_SHARING_FIGURES = ("harmed %", "ok %", "wrong ok %", "ok coverage")
 
 
 def measure_day_tables(options: argparse.Namespace) -> Iterator[tuple[str, str]]:
@@ -105,6 +110,28 @@ def measure_generated_table(options: argparse.Namespace) -> str:
     )
 
 
+def measure_sharing_tables(
+    clone_directory: Path, process_count: int, blend_directory: Path
+) -> Iterator[tuple[str, str]]:
+    """Yield the name and text of each table."""
+    fleets = sharing.list_recorded_fleets(
+        clone_directory, rows_per_hour=_SHARING_ROWS_PER_HOUR, seed=_SHARING_SEED
+    )
+    groups = sharing.measure_fleets([*fleets], process_count, blend_directory)
+    yield "sharing", sharing.format_figures("Peers and labels", groups)
+    fleets = sharing.list_generated_fleets(
+        max_site_count=_SHARING_SITE_COUNT, in_order=False, seed=_SHARING_FLEET_SEED
+    )
+    groups = sharing.measure_fleets([*fleets], process_count, blend_directory)
+    columns = {
+        f"`{generator}` {name}": {
+            scenario: groups[f"{generator} {scenario}"][name] for scenario in sharing.SCENARIO_NAMES
+        }
+        for generator, name in itertools.product(GENERATORS, _SHARING_FIGURES)
+    }
+    yield "harm", format_table("Scenario", columns, sharing.SCENARIO_NAMES)
+
+
 def write_table(name: str, table: str) -> None:
     """Replace the table after the page's marker for `name`."""
     pattern = rf"(<!-- table: {name} -->\n)(?:\|.*\n)*"
@@ -116,13 +143,18 @@ def main() -> None:
     parser.add_argument("clone_directory", type=Path, help="a clone of the Wi-CaL repository")
     parser.add_argument("--cache", type=Path, default=recordings.DEFAULT_CACHE_DIRECTORY)
     parser.add_argument("--processes", type=int, default=get_cpu_count())
-    parts = ("days", "recorded", "generated", "statistics")
+    parts = ("days", "sharing", "recorded", "generated", "statistics")
     parser.add_argument("--parts", nargs="+", choices=parts, default=parts)
     options = parser.parse_args()
     with threadpool_limits(1):
         if "days" in options.parts:
             for name, table in measure_day_tables(options):
                 write_table(name, table)
+        if "sharing" in options.parts:
+            with tempfile.TemporaryDirectory() as directory:
+                arguments = options.clone_directory, options.processes, Path(directory)
+                for name, table in measure_sharing_tables(*arguments):
+                    write_table(name, table)
         if "recorded" in options.parts:
             write_table("recorded", measure_recorded_table(options))
         if "generated" in options.parts:

@@ -80,6 +80,8 @@ class Parameters(NamedTuple):
     # In counts: a move is shortened by the first at a label deficit of 1, but not below the second.
     move_threshold: float = 1.4
     free_move: float = 0.1
+    # Above this count the signal saturates, and the threshold grows in proportion to the count.
+    saturation_count: float = 5.0
     # Counts above the labels have half the weight if this share of the rows lies there, times the
     # label deficit to the fourth power. The counted row itself adds up to `row_beyond_weight`.
     half_beyond_share: float = 10.0

@@ -44,8 +44,9 @@ class BlendTrust(NamedTuple):
         beyond_weights = evidence / (evidence + parameters.half_beyond_share * deficit**4)
         beyond_moves = np.maximum(end - edge, 0)
         moves = np.minimum(end, edge) - start + beyond_weights * beyond_moves
+        thresholds = np.maximum(local.medians / parameters.saturation_count, 1)
+        thresholds *= parameters.move_threshold * deficit**0.25
         # Beyond its labels, the site has no count of its own to prefer.
-        thresholds = parameters.move_threshold * deficit**0.25
         thresholds *= 1 - beyond_weights * np.minimum(beyond_moves, 1)
         sizes = np.maximum(
             np.abs(moves) - thresholds, np.minimum(np.abs(moves), parameters.free_move)

@@ -1,0 +1,93 @@
+# How far a site trusts its blend
+
+## Problem
+
+Sharing lowered the mean error, but made many single sites worse. A site is *harmed* if its MAE rises by over 0.05.
+At `a183d6f6`, that was up to 31% of the sites of a generated scenario, 19% to 33% of the recorded site-days with
+peers in the same room, and 23% to 54% with peers in the other room. The Gaussian process of the calibration
+decided alone how much the blend counts. [Earlier attempts](sharing-harm.md) had shown that better peers do not help.
+
+The aims: at most 5% of the generated sites, 15% of the site-days with 3 labels and 8% from 10 on, while keeping 70%
+of the gain.
+
+## Method
+
+`python -m benchmarks.accuracy.sharing` caches the blends and prints every figure. For tuning, I saved each row's
+posteriors with and without the blend, and tried rules on those.
+
+Constants were searched on seed 0 with test days 0 and 1, and on `motion` and `latent`. I did look at day 2 and
+`multipath` while choosing between designs, so they are no clean test. The result below is from seed 1, which has
+other labels, schedules and fleets, but the same two recorded rooms. After its first run I added one term, the
+threshold's growth above 5 people, and chose it on two further seeds.
+
+Cells are the harmed share in percent, and the mean gain in MAE. Recorded days have 300 rows an hour.
+
+## Designs
+
+Seed 0, by peers and labels. `low` is 30 labels of the lowest 45% of the counts.
+
+| Design | Same, 3 | Same, 10 | Same, 30 | Same, low | Other, 3 | Other, 10 | Other, 30 |
+|---|---|---|---|---|---|---|---|
+| `a183d6f6` | 26 / 0.37 | 25 / 0.13 | 18 / 0.09 | 9 / 0.49 | 57 / -0.31 | 38 / -0.05 | 31 / -0.04 |
+| The curve with the blend alone (`full`) | 28 / 0.36 | 27 / 0.16 | 22 / 0.09 | 9 / 0.50 | 57 / -0.32 | 38 / -0.06 | 32 / -0.04 |
+| A mixture of the two posteriors, half each | 14 / 0.23 | 12 / 0.10 | 16 / 0.05 | | 27 / 0.12 | 16 / 0.07 | 13 / 0.03 |
+| 0.4 of the way between the two medians (`fixed`) | 11 / 0.33 | 4 / 0.13 | 8 / 0.05 | 4 / 0.28 | 30 / 0.09 | 19 / 0.04 | 13 / 0.00 |
+| A threshold, and a prior on the room's size (`range`) | 7 / 0.29 | 6 / 0.14 | 4 / 0.04 | 2 / 0.12 | 18 / 0.12 | 9 / 0.06 | 7 / 0.01 |
+| **A threshold, and evidence from the rows** | 7 / 0.25 | 5 / 0.12 | 5 / 0.04 | 3 / 0.29 | 17 / 0.11 | 8 / 0.04 | 9 / -0.05 |
+
+`benchmarks/alternatives/blend_trust.py` runs the three named ones.
+
+The gain comes from a few large disagreements, and the harm from many small ones. So a threshold beats a weight. A
+fixed weight also halves the gain of a site that has labelled only low counts.
+
+Most harm from the other room was at counts above the site's highest label: a room for 5 got the range of a room
+for 10. `range` assumes that labels are a random sample of the room's counts. It was my choice until I added the
+`low` labels, of whose gain it keeps a quarter. Filling unseen counts is the purpose of sharing, so I rejected it.
+Of 21 signals that might tell the two cases apart, the best was the share of the site's rows beyond its own curve.
+
+A logistic weight and threshold over 22 signals reached 8% harm with 3 labels in the other room, but still 10% and
+11% with 10 and 30. It was fitted to the rows that scored it, and is not worth its 44 constants.
+
+## What each term gains
+
+The chosen design with a threshold of 1.45 and no growth above 5 people, less one term.
+
+| Without | Same, 3 | Same, 30 | Same, low | Other, 3 | Other, 30 | `multipath` correlated |
+|---|---|---|---|---|---|---|
+| Nothing | 6 / 0.25 | 4 / 0.04 | 3 / 0.29 | 16 / 0.10 | 10 / -0.05 | 2 / 0.04 |
+| The threshold | 25 / 0.34 | 20 / 0.09 | 9 / 0.42 | 38 / 0.10 | 24 / -0.03 | 31 / 0.02 |
+| The weight above the labels | 10 / 0.33 | 5 / 0.04 | 3 / 0.39 | 43 / -0.31 | 17 / -0.08 | 5 / 0.04 |
+| The free move of 0.1 | 5 / 0.22 | 2 / 0.04 | 3 / 0.27 | 17 / 0.10 | 9 / -0.06 | 1 / 0.04 |
+| The match | 6 / 0.25 | 4 / 0.04 | 3 / 0.29 | 15 / 0.11 | 8 / -0.05 | 3 / 0.04 |
+
+- The match gains nothing on these data. It is needed where the curve bends, so that high counts do not lie beyond
+  the site's own curve: without it, the toy site's MAE on unseen counts was 9.0, and with it under 0.6.
+- The threshold's growth above 5 people lowered the harm of five `motion` scenarios from 3%, 9%, 10%, 12% and 7% to 2%, 6%, 8%,
+  9% and 4%, and cost at most 0.02 of their gain.
+- Wrong guess: I expected the support to matter. The search drove its half weight to 0 samples, because the Gaussian
+  process already uses it. It stays at 1 sample, which costs about 0.01 and weakens a class from a peer with three samples.
+  A blend has no count of its peers, so a sole holder with many samples is not trusted less.
+
+## Result on seed 1
+
+| Peers | 3 labels | 10 | 30 | 100 | Low |
+|---|---|---|---|---|---|
+| Same room, before | 33 / 0.23 | 26 / 0.09 | 25 / 0.06 | 19 / 0.03 | 13 / 0.50 |
+| Same room, now | 9 / 0.14 | 10 / 0.06 | 5 / 0.04 | 2 / 0.02 | 2 / 0.31 |
+| Other room, before | 54 / -0.34 | 35 / -0.22 | 28 / -0.12 | 23 / -0.08 | 27 / 0.06 |
+| Other room, now | 14 / 0.07 | 10 / 0.03 | 10 / -0.03 | 11 / -0.08 | 8 / 0.10 |
+
+A site without a label of an occupied room counts as before.
+
+Of the 48 generated scenarios, 19 harmed over 5% of their sites, and now 4 do, all of `motion`: `drift` 12%, `continuous` 9%,
+`correlated` 6% and `six_sites` 5.2%. They keep 95% of their summed gain. Without the two scenarios whose sites are mostly
+unlabelled, that is 77%: 86% for `motion`, but 38% for `latent` and 50% for `multipath`, whose gains were mostly below 0.05.
+
+## Still open
+
+- With peers in the same room and up to 10 labels, 63% of the gain remains, not 70%. On seed 0 it was 74%.
+- A day of strong drift puts rows beyond the site's curve, exactly as a fuller room does. One such site-day lost 3.8.
+  A floor under the required share of rows cost the `low` labels as much as it saved. `capacity` prevents it.
+- Every fit with a blend now needs two curves. The one without the blend is reused when only the blend changes.
+  On a busy machine, a round with 1,024 features took 1.1 to 1.6 s of CPU time with the site's own scoring, against 0.6 to 0.85 s at `a183d6f6`.
+  With up to 512 features it took at most 0.7 s.
