@@ -75,6 +75,7 @@ second. That checksum stays at level 5 too, because it keeps most damaged member
 there, because it logs a commit only with the next entry. That entry may have a receipt, so a search of the log's bytes
 for our own key and checksum adds it. Unlike the parser, this cannot read revisions that etcd has compacted; the output
 names that gap. On a killed node of 0.2.0, 0.3.0 and 0.3.1, with its database rolled back, the last receipt was kept.
+This ran only with etcd 3.4.23.
 
 ## Cost
 
@@ -86,6 +87,16 @@ sockets or etcd. A receipt counts as 64 bytes. These are three runs, on 32 share
 | 100 | 14,000, 61,000, 50,000 | 10.2, 6.1, 9.6 |
 | 2,000 | 320,000, 650,000, 574,000 | 1.1, 0.8, 1.0 |
 | 10,000 | 993,000, 1,241,000, 1,290,000 | 0.6, 0.6, 0.6 |
+
+These are three alternating runs of the commits before and at `ebc2253e`, on the same busy machine, with
+`benchmarks/ingest.py --sites 1000 --connections 200 --processes 1 --rates 500 --seconds 8 --size typical`. They show
+no cost above the noise. The highest rate was not measured.
+
+| | Before | With the record |
+|---|---|---|
+| Median receipt, ms | 128, 46, 39 | 53, 33, 31 |
+| 99th percentile, ms | 470, 202, 184 | 812, 99, 189 |
+| CPU seconds of the three nodes | 16.6, 27.5, 28.8 | 18.7, 25.9, 26.2 |
 
 An aggregator flushes once for a batch, where a witness flushed twice. A read now costs the aggregators' state
 processes a call, where it cost etcd one. Each node still polls etcd twice a second, for entries whose writer has died.
