@@ -23,6 +23,11 @@ the command name the rounds and exit with status 1.
 although 0.3.1 could do that. Such a cluster closes no round either, so the backup now continues without the pin, and tries again
 each minute. If a round expires meanwhile, the backup reports it as above.
 
+That sufficed for one node. On three, every read waited until a majority had recorded the log's head, and the pin itself moved that
+head. With a full etcd and failing syncs, 0.3.1 made a backup in 0.8 s, and 0.4.0 made none. The three routes of a backup now accept
+the confirmation that serves blends in that state, and check the admin's token against it. A minority still answers 503. The backup
+takes about 42 s, nearly all in the retries of the pin and of its release.
+
 **SIGTERM** left the temporary file, with the CA's key, and the pin. A backup to a file now handles it like SIGINT. A stream keeps the
 default action, because an orderly exit would flush to a pipe that may be stalled.
 

@@ -125,6 +125,30 @@ async def test_blends_are_served_with_a_full_commit_log_and_full_disks(
 
 
 @pytest.mark.fault_matrix
+@pytest.mark.parametrize("is_log_full", [False, True])
+async def test_a_cluster_whose_disks_take_no_write_is_backed_up(
+    create_cluster, tmp_path_factory, is_log_full
+):
+    directory = tmp_path_factory.mktemp("backup")
+    cluster = await create_cluster(node_options=create_etcd_wrapper(directory, SMALL_QUOTA_SCRIPT))
+    config = cluster.local.cluster
+    run_round(config, enroll_sites(config))
+    for name in cluster.names:
+        await cluster.injectors[name].inject_faults(fsync_error="ENOSPC")
+    if is_log_full:
+        async with open_etcd_client(cluster) as etcd:
+            await fill_commit_log(cluster, etcd)
+    arguments = "backup", directory / "backup.zip", "--cluster", config.directory
+    output = (await asyncio.to_thread(run_cli, *arguments)).stdout
+    assert "with 1 closed round" in output
+    assert "Missing" not in output
+    # A minority may have missed the removal of an admin.
+    await cluster.kill_nodes(*cluster.names[1:])
+    for path in "/v1/admin/snapshot", "/v1/admin/rounds":
+        assert call_node(config, config.admin_token, "GET", path)[0] == 503
+
+
+@pytest.mark.fault_matrix
 @pytest.mark.parametrize("disk", ["intact", "empty"])
 async def test_an_etcd_two_versions_ahead_never_starts(create_cluster, tmp_path_factory, disk):
     directory = tmp_path_factory.mktemp("etcd")

@@ -27,6 +27,8 @@ class Operation:
     token: Literal["site", "viewer", "admin", "any", "optional", "none"] = "admin"
     # Whether an operator's token must be valid at the head of the commit log.
     needs_quorum: bool = True
+    # Whether a majority suffices that confirms the closes and admin changes, but cannot write.
+    is_served_without_writes: bool = False
     # Whether a signature of the CA replaces a token that the node cannot check.
     accepts_ca_signature: bool = False
     request: object = None

@@ -34,6 +34,7 @@ class BackupRoutes:
         "Get the cluster's state, for a backup",
         {200: dict},
         query=("site_keys",),
+        is_served_without_writes=True,
         media_types=MSGPACK_ONLY,
     )
     async def get_snapshot(self, request: web.Request) -> web.StreamResponse:
@@ -42,7 +43,8 @@ class BackupRoutes:
         if site_keys not in ("all", "admin"):
             detail = f"site_keys is {site_keys[:80]!r}; expected all or admin"
             raise ProblemError(ErrorCode.INVALID_PARAMETER, detail)
-        state = await self._follower.synchronize()
+        # A backup needs only the closes and admin changes, and is urgent when disks fail.
+        state = await self._follower.synchronize_blends(is_lazy=False)
         list_holders = functools.partial(
             _list_new_key_holders, caller=name, has_own_copy=site_keys == "all"
         )
@@ -64,6 +66,7 @@ class BackupRoutes:
         {200: list[bytes]},
         request=ReadRequest,
         query=("format_version", "skip_unreachable"),
+        is_served_without_writes=True,
         media_types=MSGPACK_ONLY,
     )
     async def read_records(self, request: web.Request) -> web.Response:

@@ -55,11 +55,11 @@ class RoundRoutes:
         "List the retained rounds",
         {200: list[RoundSummary]},
         token="viewer",
+        is_served_without_writes=True,
     )
     async def list_rounds(self, request: web.Request) -> web.Response:
-        return context.create_response(
-            request, list_round_summaries(await self._follower.synchronize())
-        )
+        state = await self._follower.synchronize_blends(is_lazy=False)
+        return context.create_response(request, list_round_summaries(state))
 
     @Operation(
         "POST /v1/admin/rounds/{round}/close",

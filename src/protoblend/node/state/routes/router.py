@@ -95,7 +95,10 @@ class Router:
                 ErrorCode.FORBIDDEN,
                 f"this path needs an admin; {operator.name} is a {operator.role}",
             )
-        if operation.needs_quorum:
+        if operation.is_served_without_writes and self._follower.failure is not None:
+            await self._follower.synchronize_blends(is_lazy=False)
+            self._authenticator.require_current(operator)
+        elif operation.needs_quorum:
             self._follower.require_quorum()
         return operator
 
