@@ -48,7 +48,7 @@ def replace_cluster(generator, machine, backup, named, ignored):
     )
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(12))
 def test_a_restore_has_exactly_the_current_credentials_and_higher_versions(machine, prod, seed):
     generator, current, backups = random.Random(seed), prod, [prod.create_backup()]
     earlier_clusters = []
@@ -81,7 +81,7 @@ def test_a_restore_has_exactly_the_current_credentials_and_higher_versions(machi
         current = restored
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(12))
 def test_a_restore_after_lost_disks_keeps_each_withdrawal_that_it_can_read(machine, prod, seed):
     """A lost directory takes its changes with it, until a backup that has them is restored."""
     generator, current = random.Random(seed), prod
