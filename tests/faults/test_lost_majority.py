@@ -1,6 +1,7 @@
 """What `recover` keeps of a survivor's commit log."""
 
 import asyncio
+import os
 import shutil
 
 import pytest
@@ -121,6 +122,23 @@ async def test_a_node_that_was_down_across_a_compaction_keeps_what_it_then_confi
     disks = read_survivor(cluster, "node3", tmp_path)
     assert (disks.state.round, disks.state.open_round.upload_count) == (5, 1)
     assert not disks.log_failures
+
+
+async def test_records_that_are_damaged_in_use_keep_every_vote(create_cluster, tmp_path):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await cluster.kill_nodes("node3")
+    paths = [cluster.get_data_directory(name) / "commit-record/1.entries" for name in cluster.names]
+    for path in paths[:2]:
+        os.truncate(path, 100)
+    receipts = await asyncio.to_thread(send_uploads, config, tokens)
+    await wait_until(lambda: not any(path.exists() for path in paths[:2]), 30)
+    await cluster.kill_nodes("node1", "node2")
+    disks = read_survivor(cluster, "node2", tmp_path)
+    assert (disks.state.open_round.upload_count, disks.log_failures) == (1, [])
+    cluster.start_nodes("node1", "node2")
+    await cluster.wait_until_ready()
+    await asyncio.to_thread(assert_receipts_exist, config, tokens, receipts)
 
 
 @pytest.mark.parametrize("version", create_matrix(["0.2.0", "0.3.0", "0.3.1"], quick=["0.3.1"]))

@@ -53,7 +53,7 @@ class Node:
         record, chain = self.record, self.record.chain
         if self.disk_id and not self.flush_end and record.durable_index < chain.last_index:
             needs_base = record.durable_index < chain.base_index
-            self.frames.append(record.create_frame(record.applied_index if needs_base else None))
+            self.frames.append(record.create_frame(is_base=needs_base))
             self.flush_end = chain.get_position(chain.last_index)
 
     def finish_flush(self):

@@ -61,7 +61,7 @@ _START_RECORD_INTERVAL_SECONDS = 0.1
 _ALARM_INTERVAL_SECONDS = 1.0
 _RESERVE_INTERVAL_SECONDS = 1.0
 _VERSION_INTERVAL_SECONDS = 5.0
-_EXPIRY_INTERVAL_SECONDS = 10.0
+_RECORD_MAINTENANCE_INTERVAL_SECONDS = 10.0
 
 
 class Role(abc.ABC):
@@ -294,7 +294,7 @@ class AggregatorRole(Role):
         return [
             run_periodically(self._recorder.save_progress, _PROGRESS_INTERVAL_SECONDS),
             run_periodically(self._writer.write_entries, 0),
-            run_periodically(self._writer.delete_expired_files, _EXPIRY_INTERVAL_SECONDS),
+            run_periodically(self._writer.maintain_files, _RECORD_MAINTENANCE_INTERVAL_SECONDS),
             run_periodically(self._supervise_member, _SUPERVISION_INTERVAL_SECONDS),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
             run_periodically(

@@ -43,6 +43,8 @@ _COMPACTION_DELAY_SECONDS = 0.25
 _ETCD_POLL_INTERVAL_SECONDS = 0.5
 # Each call to a silent node holds a connection until the timeout.
 _MAX_CALLS_IN_FLIGHT = 16
+# A node that reaches etcd but no majority of records can neither apply nor delete its entries.
+_MAX_UNCONFIRMED_COUNT = 1000
 
 
 class ContradictionError(ExpectedError):
@@ -156,8 +158,13 @@ class RecordLog:
 
     async def poll_etcd(self) -> None:
         """Propose the entries that no writer has, and wait until the next poll is due."""
-        if self.is_active and time.monotonic() > self._etcd_time + _ETCD_POLL_INTERVAL_SECONDS / 2:
-            start_index = self.record.chain.last_index
+        start_index = self.record.chain.last_index
+        if start_index - self.record.confirmed_index >= _MAX_UNCONFIRMED_COUNT:
+            # Reads must be attempted, because only they confirm these entries.
+            self._etcd_failure = None
+        elif (
+            self.is_active and time.monotonic() > self._etcd_time + _ETCD_POLL_INTERVAL_SECONDS / 2
+        ):
             try:
                 self._propose_page(start_index, page := await self.etcd_log.read(start_index))
                 self._polled_index = max(self._polled_index, page.last_index)

@@ -1,6 +1,7 @@
 """Keeps an aggregator's commit record on its disk, and lets it vote while that disk is trusted."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,10 +17,14 @@ from protoblend.replication.replica import Replica
 from protoblend.storage.parts import find_fallback_checkpoint
 from protoblend.storage.segments import SegmentKey
 
+logger = logging.getLogger(__name__)
+
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
 _IDLE_SECONDS = 10.0
+# Each attempt to write a base frame can append the whole state to a checkpoint's segment.
+_MIN_BASE_RETRY_SECONDS, _MAX_BASE_RETRY_SECONDS = 0.25, 8.0
 
 
 class RecordWriter:
@@ -31,6 +36,9 @@ class RecordWriter:
         self.failure: str | None = None
         # Whether the files continue the record in memory.
         self._is_open = False
+        # Whether the files have changed since they were written, so the chain must replace them.
+        self._is_damaged = False
+        self._base_retry_seconds = _MIN_BASE_RETRY_SECONDS
         self._stored_published_index = 0
         self._files = RecordFiles(data_directory)
         self._record, self._signal = follower.record_log.record, follower.record_log.signal
@@ -68,7 +76,7 @@ class RecordWriter:
             self._record.durable_index, self._is_open = -1, True
 
     def close_files(self) -> None:
-        self._record.disk_id, self._is_open = None, False
+        self._record.disk_id, self._is_open, self._is_damaged = None, False, False
 
     def start_voting(self, disk_id: str) -> None:
         if self._is_open:
@@ -89,25 +97,46 @@ class RecordWriter:
             await self._write_frame()
         except (OSError, ProblemError) as error:
             self.failure = f"this node cannot write its commit record: {error}"
+            if self._needs_base_frame():
+                await asyncio.sleep(seconds := self._base_retry_seconds)
+                self._base_retry_seconds = min(2 * seconds, _MAX_BASE_RETRY_SECONDS)
             raise
-        self.failure = None
+        self.failure, self._base_retry_seconds = None, _MIN_BASE_RETRY_SECONDS
+
+    def _needs_base_frame(self) -> bool:
+        return self._is_damaged or self._record.durable_index < self._record.chain.base_index
 
     async def _write_frame(self) -> None:
-        record, checkpoint_index = self._record, None
-        if record.durable_index < record.chain.base_index:
-            checkpoint_index = await self._store_checkpoint()
+        record, is_damaged = self._record, self._is_damaged
+        checkpoint_index = await self._store_checkpoint() if self._needs_base_frame() else None
         async with self._lock:
             index = record.durable_index if checkpoint_index is None else checkpoint_index
             chain = record.chain
             if self._has_new_entries() and chain.base_index <= index <= chain.last_index:
-                frame = record.create_frame(checkpoint_index)
+                frame = record.create_frame(is_base=checkpoint_index is not None)
                 end = chain.get_position(chain.last_index)
-                await self._run(self._files.append_frame, frame)
+                if is_damaged and self._is_damaged:
+                    await self._run(self._files.replace_frames, frame)
+                    self._is_damaged = False
+                else:
+                    await self._run(self._files.append_frame, frame)
                 self._stored_published_index = frame.published_index
                 record.set_durable(end)
                 self._signal.notify()
 
-    async def delete_expired_files(self) -> None:
+    async def maintain_files(self) -> None:
+        """Verify the files, which only a start reads otherwise, and delete the expired ones."""
+        if (disk_id := self.disk_id) is None or self._is_damaged:
+            return
+        path = await asyncio.to_thread(self._files.find_damaged_file)
+        if path is None:
+            await self._delete_expired_files()
+        elif self.disk_id == disk_id:
+            logger.error("%s is damaged; writing the commit record again from memory", path)
+            self._is_damaged = True
+            self._signal.notify()
+
+    async def _delete_expired_files(self) -> None:
         """Other nodes may need what is in memory, and `recover` what follows this checkpoint."""
         base_index = self._record.chain.base_index
         expired_number = await self._run(self._files.find_expired_number, base_index)
@@ -121,7 +150,7 @@ class RecordWriter:
         record = self._record
         if record.disk_id is None or record.chain.contains_position(NULL_POSITION):
             return False
-        return record.needs_frame(self._stored_published_index)
+        return self._is_damaged or record.needs_frame(self._stored_published_index)
 
     async def _store_checkpoint(self) -> int:
         """Return the index of a checkpoint on this disk from which the record can continue."""

@@ -3,7 +3,8 @@
 import asyncio
 import errno
 import functools
-from unittest.mock import AsyncMock, Mock
+import os
+from unittest.mock import AsyncMock, Mock, patch
 
 import msgspec
 import pytest
@@ -188,6 +189,55 @@ async def test_a_change_of_the_voters_needs_no_earlier_voter_after_a_restart(
     network = await create_network()
     await network.followers["a"].submit(commands.ConfirmBackfill(epoch=0, disk_id="d"))
     await wait_until(lambda: RecordFiles(tmp_path / "a").load().published_index == 1, 10)
+
+
+async def test_a_record_that_is_damaged_in_use_is_written_again(create_network, tmp_path):
+    network = await create_network()
+    network.silent_names = "c"
+    await network.followers["a"].submit(create_close())
+    os.truncate(tmp_path / "b/commit-record/1.entries", 20)
+    await network.writers["b"].maintain_files()
+    await wait_until(lambda: RecordFiles(tmp_path / "b").load().durable_index == 1, 10)
+    await network.followers["a"].submit(create_close(2))
+    stored = RecordFiles(tmp_path / "b").load(network.writers["b"].location)
+    assert (stored.damage, stored.chain.list_entries(0)) == (None, network.etcd.entries)
+
+
+async def test_a_disk_that_fails_past_a_compaction_retries_slowly_and_keeps_the_shared_base(
+    create_network, tmp_path
+):
+    """A node that loses its own checkpoint at index 3 can only fetch the cluster's, at index 2."""
+    network = await create_network()
+    writer, follower = network.writers["c"], network.followers["c"]
+    writer.stop_voting()
+    for _ in range(3):
+        await network.followers["a"].submit(create_plain_command())
+    await follower.read_to_head()
+    follower.state.checkpoint_digests = {2: b""}
+    follower.log.set_state(3, follower.state)
+    with patch.object(writer._replica.store, "append", side_effect=OSError(errno.EIO, "")) as write:
+        writer.start_voting("c")
+        await asyncio.sleep(1.5)
+        await wait_until(lambda: writer.failure, 10)
+    assert write.call_count <= 4
+    await wait_until(lambda: not writer.failure, 10)
+    assert writer._replica.store.list_numbers("checkpoint") == [3]
+    stored = RecordFiles(tmp_path / "c").load()
+    assert (stored.chain.base_index, stored.durable_index) == (2, 3)
+
+
+async def test_a_node_that_reaches_only_etcd_holds_a_bounded_number_of_entries(
+    create_network, monkeypatch
+):
+    monkeypatch.setattr(record_log, "_MAX_UNCONFIRMED_COUNT", 5)
+    monkeypatch.setattr(record_log, "_ETCD_POLL_INTERVAL_SECONDS", 0)
+    network = await create_network()
+    log = network.followers["w"].log
+    for round_number in range(1, 10):
+        await network.followers["a"].submit(create_close(round_number))
+        await log.poll_etcd()
+    assert log.record.chain.last_index == 5
+    assert await network.read_round("w") == 10
 
 
 async def test_the_record_starts_after_the_entry_that_raises_the_feature_level(create_network):

@@ -86,7 +86,7 @@ class Frame(msgspec.Struct, frozen=True, array_like=True):
     entries: list[bytes]
     confirmed_index: int
     published_index: int
-    # Whether a checkpoint on this disk has the state at `start`, so no earlier frame is needed.
+    # Whether a checkpoint on this disk is at `start` or later, so no earlier frame is needed.
     is_base: bool = False
 
 

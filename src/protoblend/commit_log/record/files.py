@@ -76,6 +76,8 @@ class RecordFiles:
         # The frames at `location` that are not known to be fsynced, and the checksum after them.
         self._pending, self._checksum = b"", 0
         self._inode = 0
+        # By file number, the size and the CRC-32 of its fsynced part.
+        self._extents: dict[int, tuple[int, int]] = {}
 
     def load(self, min_location: int = 0) -> StoredRecord:
         """Read the record without a write. It is damaged unless it reaches `min_location`."""
@@ -129,6 +131,7 @@ class RecordFiles:
             raise ValueError(f"{path} is damaged at offset {end_offset}")
         self.location = file_location + durable_offset
         self._pending = content[durable_offset:end_offset]
+        self._extents[number] = durable_offset, zlib.crc32(memoryview(content)[:durable_offset])
 
     def append_frame(self, frame: Frame) -> None:
         """Return once `frame` is fsynced. After an `OSError`, a later call may still store it."""
@@ -151,6 +154,13 @@ class RecordFiles:
             self._start_indexes[number] = frame.start.log_index
         self._flush_frames()
 
+    def replace_frames(self, frame: Frame) -> None:
+        """Store the base frame `frame` in a new file, and delete every earlier file."""
+        self._create_file(number := self.location // _LOCATIONS_PER_FILE + 1)
+        self._pending = b""
+        self.append_frame(frame)
+        self._delete_files_before(number)
+
     def _flush_frames(self) -> None:
         """Write the pending frames again, because a failed fsync leaves their pages clean."""
         if not self._pending:
@@ -168,7 +178,17 @@ class RecordFiles:
             os.fdatasync(file.fileno())
         location = self.location + len(self._pending)
         write_head_file(self._head_path, location, min(self._start_indexes), is_durable=False)
+        self._extents[number] = end_offset, zlib.crc32(self._pending, self._extents[number][1])
         self.location, self._pending = location, b""
+
+    def find_damaged_file(self) -> Path | None:
+        """Return a file whose fsynced part has changed. Another thread may append meanwhile."""
+        for number, (size_bytes, checksum) in self._extents.copy().items():
+            with contextlib.suppress(OSError), self._get_path(number).open("rb") as file:
+                if zlib.crc32(file.read(size_bytes)) == checksum:
+                    continue
+            return self._get_path(number)
+        return None
 
     def is_unchanged(self) -> bool:
         """Return whether the newest file is still the one that was last read or written."""
@@ -183,11 +203,15 @@ class RecordFiles:
     def delete_expired_files(self, last_index: int) -> None:
         """A checkpoint on this disk must have the state at `last_index` or later."""
         if last_number := self.find_expired_number(last_index):
-            write_head_file(self._head_path, self.location, last_number + 1)
-            self._start_indexes = {n: i for n, i in self._start_indexes.items() if n > last_number}
-            for number in self._list_numbers():
-                if number <= last_number:
-                    self._get_path(number).unlink()
+            self._delete_files_before(last_number + 1)
+
+    def _delete_files_before(self, first_number: int) -> None:
+        write_head_file(self._head_path, self.location, first_number)
+        self._start_indexes = {n: i for n, i in self._start_indexes.items() if n >= first_number}
+        self._extents = {n: extent for n, extent in self._extents.items() if n >= first_number}
+        for number in self._list_numbers():
+            if number < first_number:
+                self._get_path(number).unlink()
 
     def delete_files(self) -> None:
         """For a disk that has been admitted under a new identifier."""
@@ -208,6 +232,7 @@ class RecordFiles:
     def _start_file(self, number: int) -> None:
         self._inode = self._get_path(number).stat().st_ino
         self._start_indexes[number], self._checksum = None, zlib.crc32(_MAGIC)
+        self._extents[number] = len(_MAGIC), self._checksum
         self.location = number * _LOCATIONS_PER_FILE + len(_MAGIC)
 
     def _list_numbers(self) -> list[int]:

@@ -139,15 +139,15 @@ class CommitRecord:
         is_published = index is not None and index <= self.published_index
         return is_published or self.durable_index < self.chain.last_index
 
-    def create_frame(self, checkpoint_index: int | None = None) -> Frame:
-        """Return what the files lack. Below `chain.base_index`, they start at a checkpoint."""
-        index = self.durable_index if checkpoint_index is None else checkpoint_index
+    def create_frame(self, *, is_base: bool = False) -> Frame:
+        """Return what the files lack, or with `is_base` the whole chain."""
+        index = self.chain.base_index if is_base else self.durable_index
         return Frame(
             self.chain.get_position(index),
             self.chain.list_entries(index),
             self.confirmed_index,
             self.published_index,
-            is_base=checkpoint_index is not None,
+            is_base,
         )
 
     def create_message(self, after_index: int) -> RecordMessage:

@@ -129,6 +129,25 @@ def test_a_file_that_is_replaced_in_use_takes_no_vote(writer, tmp_path):
         writer.write_entries(b"b")
 
 
+@pytest.mark.parametrize("number", [1, 2])
+@pytest.mark.parametrize("damage", ["truncation", "changed byte"])
+def test_damage_in_use_is_found_and_a_base_frame_replaces_it(writer, number, damage):
+    writer.write_entries(b"a" * 990)
+    writer.files.load()
+    writer.write_entries(b"b")
+    assert writer.files.find_damaged_file() is None
+    content = writer.read_frames(number)[:-1]
+    writer.get_path(number).write_bytes(content if damage == "truncation" else content + b"?")
+    writer.write_entries(b"c")
+    assert writer.files.find_damaged_file() == writer.get_path(number)
+    entries = writer.chain.list_entries(10)
+    writer.files.replace_frames(Frame(writer.chain.get_position(10), entries, 10, 10, True))
+    writer.write_entries(b"d")
+    assert writer.files.find_damaged_file() is None
+    assert load_entries(writer.directory) == ([*entries, b"d"], 14)
+    assert not writer.get_path(number).exists()
+
+
 def test_a_full_disk_continues_in_the_space_of_the_newest_file(writer, monkeypatch):
     writer.write_entries(b"a" * 990)
     size_bytes = writer.get_path().stat().st_size
@@ -175,6 +194,7 @@ def test_the_failure_of_any_write_or_flush_loses_no_entry(tmp_path, monkeypatch,
                 try:
                     writer.write_entries(entry)
                     writer.files.delete_expired_files(12)
+                    assert writer.files.find_damaged_file() is None
                 except OSError:
                     if is_restarted:
                         stored = writer.files.load()

@@ -26,8 +26,8 @@ def test_nodes_agree_and_reads_are_current_through_every_fault():
 
 
 class VoteBeforeFsync(CommitRecord):
-    def create_frame(self, checkpoint_index=None):
-        frame = super().create_frame(checkpoint_index)
+    def create_frame(self, **options):
+        frame = super().create_frame(**options)
         self.durable_index = self.chain.last_index
         return frame
 
