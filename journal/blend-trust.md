@@ -77,11 +77,15 @@ The chosen design with a threshold of 1.45 and no growth above 5 people, less on
 | Other room, before | 54 / -0.34 | 35 / -0.22 | 28 / -0.12 | 23 / -0.08 | 27 / 0.06 |
 | Other room, now | 14 / 0.07 | 10 / 0.03 | 10 / -0.03 | 11 / -0.08 | 8 / 0.10 |
 
-A site without a label of an occupied room counts as before.
+A site without a label of an occupied room counts as before: with the same blends, both versions have 1.74 and 2.61 without labels.
 
 Of the 48 generated scenarios, 19 harmed over 5% of their sites, and now 4 do, all of `motion`: `drift` 12%, `continuous` 9%,
 `correlated` 6% and `six_sites` 5.2%. They keep 95% of their summed gain. Without the two scenarios whose sites are mostly
 unlabelled, that is 77%: 86% for `motion`, but 38% for `latent` and 50% for `multipath`, whose gains were mostly below 0.05.
+
+Seed 2 checked two shortcuts. At 1,200 rows an hour and with 10 labels, the same room gave 7 / 0.10 and the other
+8 / 0.02. Ten generated scenarios that were counted in order harmed at most 5% of their sites, except `motion` with
+`correlated` (9%) and `multipath` with `gain_change` (8%).
 
 ## Still open
 

@@ -58,7 +58,7 @@ Recorded days have 0.04% to 0.44% wrong `ok` rows, with a coverage of 0.76 to 0.
 
 - With `low` labels, 1.4% and 2.9% of the `ok` rows are wrong, against 16% and 21% before.
 - `motion` with `correlated` has 3.5%, against 6.2%. Its sites have three or four long visits. An allowance from the number of visits
-  reached 1.9% on seed 0, against 2.6%, and was not kept.
+  reached 1.9% on seed 0, against 2.6%, and was not kept. Counted in order on seed 2, `correlated` has 2.8% and `drift` 1.3%.
 - On generated fleets, the coverage of `ok` rows is 0.86 to 1.00, and mostly above 0.90. Many are empty rows, and `latent` errs by so
   little that any interval of three counts covers it. The intersection of the two curves' intervals lowered the recorded coverage to 0.58 to 0.79, and
   left `latent` at 0.93 or more.

@@ -2,8 +2,8 @@
 
 The count moves from the curve without the blend toward the curve with it, one class at a time.
 Each class passes on the share of its step that the evidence supports. A small move is dropped,
-because it is as likely the peers' error as the site's: the limited translation of Efron and
-Morris (1971). journal/blend-trust.md has the effect of each term.
+because it is as likely the peers' error as the site's. journal/blend-trust.md has the effect of
+each term.
 """
 
 from typing import NamedTuple
