@@ -29,3 +29,7 @@ because a device that sets its clock after booting is not silent.
 
 The timeout is declared, with a default of 15 minutes or three periods. Learning it from the gaps between rows was
 rejected: it reports a slow sensor once after every start, and a sensor that fails slowly raises its own limit.
+
+At first, a sensor that was dead from the start gave no upload, since the site was opened after the header. Now the saved
+site is opened at the timeout, and closed again when a header arrives, which may change its features. A device without a
+saved encoder has no space to upload to.

@@ -58,6 +58,13 @@ state records whether this version chose the columns. If not, an ambiguity is a 
 A new site's first 32 rows are checked until they pass, even across restarts. Without that record, a service that
 restarted after the refusal of a counter would have kept the counter as a saved feature.
 
+At first, a line that may be a header stopped those sites too. Of 63 hand-written boot and log lines in the styles of common
+firmware and tools, 19 to 21 stopped a sensor of 3 columns, 10 one of 4, 2 one of 6, and none one of 66. A service then restarts
+the sensor, which may print the line again before its first row. Such a site now stops only at a line that names its label or
+most of its columns, which none of the 63 does. The price is the misreading that 0.3.1 had: a later header that renames the
+label and most features. A new site still stops at up to 21. Its advised pattern was the literal line, which never matched a
+line with a time stamp again; numbers in it are now wildcards.
+
 A date such as `25/01/2027` has one reading, but the same sensor prints `01/02/2027` a week later. That is why an
 ambiguous time stops a pipe only during those first rows.
 
@@ -87,3 +94,8 @@ new side has the other changes of 0.4.0 too, and the last two runs with labels h
 
 The memory misses the goal of no increase. On 60,000 rows, the peak was 71.0 MiB in 0.3.1, 73.4 just before this reader,
 and 73.4 with it, so the cause lies elsewhere.
+
+## Other seeds
+
+On the seeds 7,310,000 to 7,409,999, all 20,000 ordinary streams were complete, and 3 of 80,000 hostile ones were misread.
+Each has a later header such as `11,people,10` and no time column, which is the documented limit above.

@@ -107,6 +107,7 @@ def run_site(
     ISO 8601), and one column for each feature. An invalid row is reported and skipped, and makes
     the exit status 1.
     """
+    import contextlib
     import functools
     import logging
     import sys
@@ -119,7 +120,8 @@ def run_site(
     from protoblend.site.agent.output import CountFormatter
     from protoblend.site.agent.output_writer import OutputWriter, StalledLogFilter
     from protoblend.site.agent.processor import RowProcessor
-    from protoblend.site.agent.runner import handle_sigterm, run_agent
+    from protoblend.site.agent.runner import handle_sigterm, run_agent, wait_for_header
+    from protoblend.site.encoder import FeatureEncoder, MissingEncoder
     from protoblend.site.onnx_encoder import load_encoder
     from protoblend.site.site import Site
     from protoblend.site.state.store import SiteStore
@@ -154,6 +156,24 @@ def run_site(
     file = TimedFile(sys.stdin.fileno() if input_path == "-" else input_path)
     stream = open_csv(file)
     is_live = not stream.seekable()
+
+    def open_site(store: SiteStore, encoder: FeatureEncoder) -> Site:
+        return Site(
+            site_id,
+            functools.partial(token_file.read_text, "utf-8-sig")
+            if token_file
+            else os.environ[TOKEN_VARIABLE],
+            ",".join(urls),
+            ca=ca,
+            encoder=encoder,
+            state_directory=store,
+            tags=dict(tag.split("=", 1) for tag in tags or []),
+            mode="shadow" if shadow else "sharing",
+            capacity=capacity,
+            shares_unlabelled_mean=unlabelled_mean,
+            proxy=proxy,
+        )
+
     try:
         encoder = load_encoder(encoder_path) if encoder_path else None
         with (
@@ -161,26 +181,21 @@ def run_site(
             CountWriter(
                 formatter, writer, has_live_input=is_live, silence_seconds=silence_seconds
             ) as output,
-            SiteStore(state_directory) as store,
+            contextlib.ExitStack() as stack,
         ):
-            reader = open_reader(stream, columns, store)
+            store = stack.enter_context(SiteStore(state_directory))
+            # Without a saved encoder, the site has no space to upload to.
+            can_upload = store.model and not isinstance(store.encoder, MissingEncoder)
+            reader = wait_for_header(
+                functools.partial(open_reader, stream, columns, store),
+                output,
+                functools.partial(open_site, store, store.encoder) if can_upload else None,
+            )
+            if store.is_closed:
+                store = stack.enter_context(SiteStore(state_directory))
             if period_seconds and reader.is_file and not reader.has_time_column:
                 raise ValueError("--every needs a time column in a file; pass --time-column")
-            with Site(
-                site_id,
-                functools.partial(token_file.read_text, "utf-8-sig")
-                if token_file
-                else os.environ[TOKEN_VARIABLE],
-                ",".join(urls),
-                ca=ca,
-                encoder=match_features(reader, columns, store, encoder),
-                state_directory=store,
-                tags=dict(tag.split("=", 1) for tag in tags or []),
-                mode="shadow" if shadow else "sharing",
-                capacity=capacity,
-                shares_unlabelled_mean=unlabelled_mean,
-                proxy=proxy,
-            ) as site:
+            with open_site(store, match_features(reader, columns, store, encoder)) as site:
                 processor = RowProcessor(
                     site,
                     reader,

@@ -75,14 +75,17 @@ def label_rows(
     ] = None,
     amount_column: Annotated[
         str | None,
-        typer.Option(metavar="NAME", help="The people of a line with a direction. Default: count."),
+        typer.Option(metavar="NAME", help="The people of a line with a direction. Default: 1."),
     ] = None,
     is_cumulative: Annotated[
         bool, typer.Option("--cumulative", help="The entries and exits are running totals.")
     ] = False,
     initial_count: Annotated[
-        int, typer.Option(min=0, help="The people in the room before the first entry or exit.")
-    ] = 0,
+        int | None,
+        typer.Option(
+            min=0, help="The people before the first line, or at the first running totals."
+        ),
+    ] = None,
     daily_reset: Annotated[
         datetime | None,
         typer.Option(formats=["%H:%M"], metavar="HH:MM", help="When the room is empty each day."),

@@ -17,6 +17,7 @@ from protoblend.runtime.text import normalize_name
 # The start of a number or a time, or the introduction of a comment.
 _TORN_PREFIX = re.compile(r"[-+]?(\d[-+\d.,:/ etz]*)?|.*[:#] ")
 _MAX_TORN_PREFIX_LENGTH = 40
+_MIN_UNIX_SECONDS = 1e9
 _ANY_DELIMITER = re.compile(f"[{DELIMITERS}]")
 _NUMBER = re.compile(r"[-+]?\d+([.,]\d+)?")
 _WORD = re.compile(r"(?!inf$)[^\W\d][\w .()\[\]/%+-]*")
@@ -102,11 +103,21 @@ def may_be_header(text: str, current: Header, value_indices: Sequence[int]) -> b
     word_count = sum(map(_is_word, cells))
     if not word_count or not word_count + len(numbers) == len(set(cells)) == len(cells):
         return False
-    # One word among numbers is a garbled row, unless it is a comment or the numbers may be names.
+    # A line with a Unix time is a garbled row. So is one word among numbers, unless it is a comment
+    # or the numbers may be names.
     has_numeric_names = any(map(_NUMBER.fullmatch, current.names))
+    if numbers and numbers[-1] >= _MIN_UNIX_SECONDS and not has_numeric_names:
+        return False
     steps = {round(later - earlier, 6) for earlier, later in itertools.pairwise(numbers)}
     has_even_steps = len(numbers) > 2 and len(steps) == 1
     return word_count > 1 or "#" in text or has_numeric_names or has_even_steps
+
+
+def names_columns(text: str, current: Header, label_index: int) -> bool:
+    """Whether cells of `text` end with the label's name, or are most of the names of `current`."""
+    cells = set(map(normalize_name, _ANY_DELIMITER.split(text.replace('"', ""))))
+    has_label = any(cell.endswith(current.names[label_index]) for cell in cells)
+    return has_label or len(cells.intersection(current.names)) > len(current.names) / 2
 
 
 def _is_word(name: str) -> bool:

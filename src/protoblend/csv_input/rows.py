@@ -21,7 +21,7 @@ from protoblend.csv_input.cells import (
     parse_number,
 )
 from protoblend.csv_input.columns import ColumnOptions, ColumnPool, SourceChecker, SourceError
-from protoblend.csv_input.headers import Header
+from protoblend.csv_input.headers import Header, names_columns
 from protoblend.csv_input.records import MAX_RECORD_LENGTH, Record
 from protoblend.csv_input.table import InvalidLine, Table, WidthError
 from protoblend.csv_input.time_columns import TimeColumns
@@ -156,9 +156,12 @@ class RowReader(Table[Row]):
         return len(header.names) > 1
 
     def _may_be_header(self, text: str) -> bool:
-        """A sensor that was installed with a comment such as `# columns: a, b` still prints it."""
-        is_prose = text.startswith("#") and ": " in text and not self.header.is_comment
-        return (self._is_strict or not is_prose) and super()._may_be_header(text)
+        """Without `is_strict`, a sensor's log lines and `# columns: a, b` must not stop it."""
+        if not self._is_strict:
+            is_prose = text.startswith("#") and ": " in text and not self.header.is_comment
+            if is_prose or not names_columns(text, self.header, self._label_index):
+                return False
+        return super()._may_be_header(text)
 
     def _report_missing_header(self) -> None:
         if not self.is_file:

@@ -250,10 +250,19 @@ class Table(abc.ABC, Generic[_Row]):
                 self._set_header(header, is_first=False)
             return True
         if self._value_indices and self._may_be_header(text):
-            pattern = glob.escape(text.strip()[:80]) + "*" * (len(text.strip()) > 80)
+            pattern = _create_line_pattern(text.strip(), current)
             raise AmbiguousInputError(
                 f"line {record.line_number} may be a header with other columns than line "
                 f"{self.header_line_number}. If it is, pass the input from this line on by "
                 f"itself; otherwise pass {format_option('--ignore-line', pattern)}"
             )
         return False
+
+
+def _create_line_pattern(text: str, header: Header) -> str:
+    """Return a shell pattern for `text` with other numbers too, unless it could hide a header."""
+    pattern = glob.escape(text[:80]) + "*" * (len(text) > 80)
+    pattern = "".join(character if character.isprintable() else "?" for character in pattern)
+    cells = text.replace('"', "").replace("#", "").split(header.delimiter)
+    has_name = any(normalize_name(cell) in header.names for cell in cells)
+    return pattern if has_name else re.sub(r"\d+([-:. T]\d+)*", "[0-9]*", pattern)

@@ -159,7 +159,9 @@ def create_site_state_target():
 def check_label_file(content):
     try:
         stream = io.StringIO(content.decode(errors="replace"), newline=None)
-        options = LabelOptions(in_column="in", out_column="out", daily_reset=ClockTime(3))
+        options = LabelOptions(
+            time_marks="end", in_column="in", out_column="out", daily_reset=ClockTime(3)
+        )
         has_passages = content.startswith(b"in")
         labels = read_label_file(
             stream, ColumnOptions(time_zone=UTC), options if has_passages else None

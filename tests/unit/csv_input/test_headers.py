@@ -246,3 +246,32 @@ def test_site_of_an_earlier_release_is_not_stopped_by_a_list_of_its_columns():
     text = f"label,a,b\n# columns: b, a, label\n{ROWS}"
     assert [row.label for row in RowReader(PipeInput(text), is_strict=False)] == [4, 4, 4]
     assert "may be a header" in read_rows(text)[1]
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "WARNING: lost sync, resetting, please wait",
+        "NTP sync ok, stratum 2, adjusting system time",
+        "# sensor v1.2, started, no time sync",
+        "status,ok,battery,87",
+    ],
+)
+def test_site_of_an_earlier_release_is_stopped_by_a_header_but_by_no_log_line(line):
+    text = f"time,label,a\n{ROWS}{line}\n{ROWS}"
+    rows = list(RowReader(PipeInput(text), is_strict=False))
+    assert sum(isinstance(row, Row) for row in rows) == 6
+    for header in "time,label,b", "time,people,a", "5label,x,y":
+        with pytest.raises(AmbiguousInputError, match="may be a header"):
+            list(RowReader(PipeInput(f"{text}{header}\n"), is_strict=False))
+
+
+def test_line_with_a_unix_time_is_no_header():
+    assert read_rows(f"time,label,a\n{ROWS}1800000000,WARN,no signal\n{ROWS}")[1] == 1
+
+
+def test_advised_pattern_matches_a_log_line_with_other_numbers():
+    lines = [f"{time} lost\tsync,resetting,attempt {n}" for n, time in [(9, "9:59"), (10, "10:00")]]
+    text = "label,a,b\n" + "".join(f"{ROWS}{line}\n" for line in lines)
+    (pattern,) = shlex.split(read_rows(text)[1].partition("--ignore-line ")[2])
+    assert read_rows(text, ignored_lines=[pattern]) == read_rows(f"label,a,b\n{2 * ROWS}")

@@ -55,6 +55,10 @@ class CountWriter:
         with contextlib.suppress(ConnectionError):
             self.end_input()
 
+    @property
+    def is_silent(self) -> bool:
+        return self._is_silent
+
     def set_silence_callback(self, callback: Callable[[bool], None]) -> None:
         """`callback` learns now, and at each change, whether the sensor is silent."""
         with self._lock:

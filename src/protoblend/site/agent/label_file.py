@@ -1,6 +1,7 @@
 """Turns a label file into periods with labels."""
 
 import logging
+from collections.abc import Callable
 from datetime import UTC, datetime, tzinfo
 from typing import TextIO
 
@@ -28,8 +29,6 @@ from protoblend.site.labels import (
 MAX_LABEL_COUNT = 65_536
 # A room may be empty for a week. A longer period, or a day with one count, has a wrong date.
 _MAX_EMPTY_SECONDS, _MAX_OCCUPIED_SECONDS = 7 * 86400, 86400
-# Passages are interval totals if this share of at least three gaps are equal, and of a minute.
-_MIN_REGULAR_SHARE, _MIN_INTERVAL_SECONDS = 0.8, 60
 _MIN_PARALLEL_TIME_COUNT = 4
 # The year 5138.
 _MAX_UNIX_SECONDS = 1e11
@@ -57,10 +56,14 @@ def read_label_file(
         counts = np.array([line.counts for line in lines])
         counts[[bool(line.count_error) for line in lines]] = np.nan
         if label_options.in_column:
-            if table.time_marks is None and ends is None:
-                _refuse_interval_totals(table, starts)
+            if table.time_marks is None and ends is None and not table.has_single_passages:
+                raise ValueError(
+                    f"say what {table.time_name[:40]!r} marks: pass --time-marks start or "
+                    "--time-marks end for totals of intervals, or --time-marks event if people "
+                    "passed at those moments"
+                )
             if ends is None and table.time_marks == "start":
-                ends = starts + _find_lengths(-starts)
+                ends = starts + _find_lengths(-starts, np.median)
             indices, starts, ends, counts = compute_occupancy(
                 starts, ends, counts, label_options, options.time_zone
             )
@@ -139,7 +142,7 @@ def _find_bounds(
             "and above, or sort the lines",
         )
     if table.time_marks == "end":
-        return starts - _find_lengths(starts), starts
+        return starts - _find_lengths(starts, _find_mode), starts
     return starts, ends[0] if ends else None
 
 
@@ -158,13 +161,21 @@ def _find_partial_times(
     return np.asarray(is_date & (nearest_gaps > limit_seconds))
 
 
-def _find_lengths(ends: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return the time since the previous of `ends`, but at most the median: lines may be absent."""
+def _find_mode(gaps: NDArray[np.float64]) -> float:
+    """Return the shortest of the most frequent gaps. Many counters omit intervals of zeros."""
+    seconds, gap_counts = np.unique(np.ceil(gaps), return_counts=True)
+    return float(seconds[gap_counts.argmax()])
+
+
+def _find_lengths(
+    ends: NDArray[np.float64], find_limit: Callable[[NDArray[np.float64]], float]
+) -> NDArray[np.float64]:
+    """Return the time since the previous of `ends`, up to a limit, since lines may be absent."""
     distinct_ends, indices = np.unique(ends, return_inverse=True)
     if len(distinct_ends) == 1:
         raise ValueError("one time gives no interval length; add the columns `start` and `end`")
     gaps = np.diff(distinct_ends)
-    return np.asarray(np.minimum(np.append(np.inf, gaps), np.median(gaps))[indices])
+    return np.asarray(np.minimum(np.append(np.inf, gaps), find_limit(gaps))[indices])
 
 
 def _refuse_parallel_series(times: NDArray[np.float64], counts: NDArray[np.float64]) -> None:
@@ -178,19 +189,6 @@ def _refuse_parallel_series(times: NDArray[np.float64], counts: NDArray[np.float
             int(order[index, -1]),
             f"every time has {line_counts[0]} lines, and their counts differ, as in a file of "
             "several rooms; select this site's lines with --where",
-        )
-
-
-def _refuse_interval_totals(table: LabelTable, times: NDArray[np.float64]) -> None:
-    gaps = np.diff(np.unique(times))
-    if table.has_single_passages or len(gaps) < 3:
-        return
-    seconds = float(np.median(gaps))
-    if seconds >= _MIN_INTERVAL_SECONDS and np.mean(gaps == seconds) >= _MIN_REGULAR_SHARE:
-        raise ValueError(
-            f"the lines are {seconds:g} s apart, as interval totals are. Say what "
-            f"{table.time_name[:40]!r} marks with --time-marks start or --time-marks end, or pass "
-            "--time-marks event if people passed at those moments"
         )
 
 

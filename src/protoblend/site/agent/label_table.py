@@ -42,12 +42,13 @@ class LabelOptions(NamedTuple):
     # Each is NAME for a column of numbers, or NAME=VALUE for the lines of that direction.
     in_column: str | None = None
     out_column: str | None = None
-    # With NAME=VALUE: the number of people of each line. Default: `count` or similar, or else 1.
+    # With NAME=VALUE: the number of people of each line. Default: 1.
     amount_column: str | None = None
     # Whether the numbers of entries and exits are running totals.
     is_cumulative: bool = False
-    # The people in the room before the first line.
-    initial_count: int = 0
+    # The people in the room before the first line, or at the first running totals. Default: 0, if
+    # those totals are equal.
+    initial_count: int | None = None
     # The time of day at which the room is empty.
     daily_reset: ClockTime | None = None
 
@@ -77,6 +78,8 @@ class LabelTable(Table[LabelLine]):
         if len(self._passages) == 1 or len({bool(value) for _, value in self._passages}) > 1:
             raise ValueError("pass both --in-column and --out-column, as NAME or as NAME=VALUE")
         self._has_directions = any(value for _, value in self._passages)
+        # By the text of an interval with passages.
+        self._line_numbers: dict[str, int] = {}
         advice = f"For a column with the room's occupancy, pass --label-column; {_PASSAGE_ADVICE}"
         key_name = self._passages[0][0] if self._passages else options.label
         super().__init__(
@@ -122,11 +125,8 @@ class LabelTable(Table[LabelLine]):
         self._count_indices, self._direction_indices = indices, []
         if self._has_directions:
             self._direction_indices = indices
-            if name := self._label_options.amount_column:
-                self._count_indices = [pool.take_column(name, "--amount-column")]
-            else:
-                self._count_indices = pool.take_columns(lambda x: x.casefold() in _AMOUNT_WORDS)
-                pool.select_candidate(self._count_indices, "number of people", "--amount-column")
+            name = self._label_options.amount_column
+            self._count_indices = [pool.take_column(name, "--amount-column")] if name else []
         elif not indices:
             self._count_indices = [index := pool.take_column(self.options.label, "--label-column")]
             if _counts_passages(cells[index], cells):
@@ -241,11 +241,28 @@ class LabelTable(Table[LabelLine]):
             counts = [flag * (counts[0] if counts else 1.0) for flag in flags]
             if not any(flags):
                 error = format_cell(self._passages[0][0], texts[0])
-        elif self._passages and any(count > 0 for count in counts):
+        elif self._passages and self.time_marks == "event" and any(n > 0 for n in counts):
             # An event leaves the other direction's cell empty.
             is_empty = (not cells[index].strip() for index in self._count_indices)
             counts = [0.0 if flag else count for flag, count in zip(is_empty, counts, strict=True)]
+        # Overlapping exports repeat intervals, but a repeated hour may have equal lines too.
+        is_interval = len(times) > 1 or self.time_marks in ("start", "end")
+        if self._passages and is_interval and any(counts) and not times[0].fold_seconds:
+            line_number = self._line_numbers.setdefault(record.text, record.line_number)
+            if line_number != record.line_number:
+                raise AmbiguousInputError(
+                    f"it repeats line {line_number}. Delete it, or if it is another door's, add a "
+                    "column that names the door"
+                )
         return LabelLine(record.line_number, times, counts, error)
+
+    def _apply_filters(self, cells: list[str]) -> None:
+        """A spreadsheet exports a merged cell's value in its first row only."""
+        for index, value in self._filters:
+            if value and not cells[index].strip():
+                name = self.header.names[index][:40]
+                raise ValueError(f"{name!r} is empty, but --where needs its value in each line")
+        super()._apply_filters(cells)
 
     def _check_other_cell(self, name: str, text: str, may_be_key: bool) -> None:
         if not may_be_key and _TIME_VALUE.match(text):
@@ -262,6 +279,11 @@ class LabelTable(Table[LabelLine]):
                 f"{names.format_option('--out-column', name + '=out')} with this file's words; "
                 f"otherwise pass {names.format_option('--ignore-column', name)}"
             )
+        if self.has_single_passages and name in _AMOUNT_WORDS and parse_number(text) != 1:
+            raise AmbiguousInputError(
+                f"{format_cell(name, text)}. If that many people passed, pass --amount-column "
+                f"{name}; if it is the room's count, pass --ignore-column {name}"
+            )
         try:
             self._sources.check_cell(name, text, may_be_key)
         except AmbiguousInputError as error:
@@ -269,7 +291,8 @@ class LabelTable(Table[LabelLine]):
             if not self._passages:
                 advice = f"If it is a direction, the file has no occupancy; {_PASSAGE_ADVICE}"
             elif self.has_single_passages and text.isdecimal():
-                advice = f"If it counts people, pass {names.format_option('--amount-column', name)}"
+                option_text = names.format_option("--amount-column", name)
+                advice = f"If that many people passed, pass {option_text}"
             raise AmbiguousInputError(f"{error}. {advice}") from None
 
 

@@ -8,8 +8,11 @@ from numpy.typing import NDArray
 
 from protoblend.site.agent.label_table import LabelOptions
 
-# People pass at unknown moments of an interval, so its closing count labels only this last share.
-_CLOSING_SHARE = 0.2
+# People pass at unknown moments of an interval, so its closing count labels only its end: this
+# share of the mean time between its passages, up to the limit. See journal/label-exports.md.
+_CLOSING_SHARE, _MAX_CLOSING_SECONDS = 0.2, 60
+# Running totals may restart once in each day, and this often besides.
+_MAX_EXTRA_RESTART_COUNT = 1
 # Two columns that never fall, and that rise this often, are running totals.
 _MIN_CUMULATIVE_RISE_COUNT = 5
 
@@ -38,7 +41,7 @@ def compute_occupancy(
     days = _find_days(starts, options, time_zone)
     passages = np.where((passages >= 0) & (passages % 1 == 0), passages, np.nan)
     if options.is_cumulative:
-        passages = _compute_increments(starts, passages)
+        passages = _compute_increments(starts, passages, options.initial_count)
     elif _may_be_cumulative(passages):
         raise ValueError(
             "the entries and exits only rise, as running totals do; if they are, pass --cumulative"
@@ -47,7 +50,7 @@ def compute_occupancy(
     first_indices = np.flatnonzero(np.append(True, is_last[:-1]))
     entries, exits = np.add.reduceat(passages, first_indices).T
     starts, days, counts = starts[is_last], days[is_last], np.empty(len(entries))
-    count = float(options.initial_count)
+    count = float(options.initial_count or 0)
     for index, change in enumerate((entries - exits).tolist()):
         if index and days[index] != days[index - 1]:
             count = 0
@@ -57,7 +60,10 @@ def compute_occupancy(
         counts[index] = count = count + change
     if ends is not None:
         ends = ends[order][is_last]
-        starts = np.where(entries + exits > 0, ends - _CLOSING_SHARE * (ends - starts), starts)
+        seconds = _CLOSING_SHARE * (ends - starts) / np.maximum(entries + exits, 1)
+        starts = np.where(
+            entries + exits > 0, ends - seconds.clip(max=_MAX_CLOSING_SECONDS), starts
+        )
     return Occupancy(order[is_last], starts, ends, counts)
 
 
@@ -75,17 +81,26 @@ def _find_days(
 
 
 def _compute_increments(
-    times: NDArray[np.float64], totals: NDArray[np.float64]
+    times: NDArray[np.float64], totals: NDArray[np.float64], initial_count: int | None
 ) -> NDArray[np.float64]:
-    """A total that falls has restarted at 0."""
-    if not np.diff(times).all():
-        raise ValueError(
-            "--cumulative needs one line for each time; select one counter with --where"
-        )
+    """The first totals are the baseline. A total that falls has restarted at 0."""
     increments = np.full_like(totals, np.nan)
     is_valid = ~np.isnan(totals).any(axis=1)
-    steps = np.diff(totals[is_valid], axis=0, prepend=0)
-    increments[is_valid] = np.where((steps < 0).any(axis=1, keepdims=True), totals[is_valid], steps)
+    totals = totals[is_valid]
+    steps = np.diff(totals, axis=0, prepend=totals[:1])
+    is_restart = (steps < 0).any(axis=1, keepdims=True)
+    max_restart_count = np.ceil(np.ptp(times) / 86400) + _MAX_EXTRA_RESTART_COUNT
+    if not np.diff(times).all() or is_restart.sum() > max_restart_count:
+        raise ValueError(
+            "--cumulative needs the totals of one counter, but a time repeats or the totals "
+            "fall too often. For several doors, export their sums or their interval totals"
+        )
+    if initial_count is None and np.diff(totals[:1]).any():
+        raise ValueError(
+            f"the first totals differ by {totals[0, 0] - totals[0, 1]:g}, which may be people "
+            "or the counter's earlier errors; pass the room's count at that time as --initial-count"
+        )
+    increments[is_valid] = np.where(is_restart, totals, steps)
     return increments
 
 

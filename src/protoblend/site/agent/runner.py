@@ -4,13 +4,14 @@ Invariant: no failure of the cluster, the token or the disk ends the counting. O
 the end of the input is raised then.
 """
 
+import contextlib
 import logging
 import os
 import queue
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from protoblend.csv_input.rows import InvalidRow, Row, RowReader
 from protoblend.site.agent.arrivals import TimedFile
@@ -78,6 +79,36 @@ def run_agent(
             if processor.has_unsaved_samples:
                 raise
     return reader.invalid_row_count + processor.invalid_row_count
+
+
+def wait_for_header(
+    read_header: Callable[[], RowReader],
+    output: CountWriter,
+    open_site: Callable[[], Site] | None,
+) -> RowReader:
+    """Once the sensor is silent, upload `no_data` from `open_site`. That site ends closed."""
+    results = queue.Queue[RowReader | Exception]()
+
+    def read_result() -> None:
+        try:
+            results.put(read_header())
+        except Exception as error:
+            results.put(error)
+
+    threading.Thread(target=read_result, daemon=True).start()
+    with contextlib.ExitStack() as stack:
+        while True:
+            with contextlib.suppress(queue.Empty):
+                result = results.get(timeout=_SIGNAL_CHECK_SECONDS)
+                break
+            if open_site and output.is_silent:
+                site, open_site = stack.enter_context(open_site()), None
+                handle_sigterm(site, output)
+                site.set_sensor_silent(True)
+                site.start()
+    if isinstance(result, Exception):
+        raise result
+    return result
 
 
 def handle_sigterm(site: Site | None = None, output: CountWriter | None = None) -> None:

@@ -205,6 +205,18 @@ async def test_silent_sensor_has_the_status_no_data_until_its_next_row(cluster, 
     assert "no_data" not in get_statuses()
 
 
+async def test_sensor_without_a_header_is_silent_in_the_uploads(cluster, run_agent, arguments):
+    await run_agent(HEADER + LABELLED_ROWS)
+    cluster.close_round()
+    cluster.schedule_close(3)
+    async with start_agent([*arguments, "--format", "jsonl", "--no-data-after", "1"]) as process:
+        await wait_until(lambda: "no_data" in get_latest_upload(cluster).tags.values())
+        output, _ = await process.communicate(f"{HEADER},2,-2\n".encode())
+    assert (process.returncode, json.loads(output.splitlines()[-1])["count"]) == (0, 2)
+    assert "no_data" not in get_latest_upload(cluster).tags.values()
+    assert get_latest_upload(cluster).sample_counts == (6, 6, 6)
+
+
 async def test_sigterm_writes_the_open_period(arguments):
     rows = "".join(f"1800000000,{line}\n" for line in LABELLED_ROWS.split())
     rows += "1800000001,,1,-1\n1800000061,,2,-2\n"

@@ -8,6 +8,8 @@ from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.label_table import LabelOptions
 
 START = 1799402400
+PASSAGES = {"in_column": "in", "out_column": "out"}
+DIRECTIONS = {"in_column": "way=in", "out_column": "way=out"}
 
 
 def read_labels(text, columns=None, **options):
@@ -143,15 +145,15 @@ def test_entries_are_no_occupancy(name):
     [
         ("in,out", ["2,0", "0,1", "4,0"], {}),
         ("in,out", ["2,", ",1", "4,"], {}),
-        ("in,out", ["2,0", "2,1", "6,1"], {"is_cumulative": True}),
-        ("in,out", ["9,7", "9,8", "4,0"], {"is_cumulative": True}),
+        ("in,out", ["2,0", "2,1", "6,1"], {"is_cumulative": True, "initial_count": 2}),
+        ("in,out", ["19,7", "19,8", "4,0"], {"is_cumulative": True, "initial_count": 2}),
         ("in,out", ["0,1", "0,1", "4,0"], {"initial_count": 3}),
-        ("way,count", ["In,2", "out,1", "in,4"], {"in_column": "way=in", "out_column": "way=out"}),
+        ("way,count", ["In,2", "out,1", "in,4"], DIRECTIONS | {"amount_column": "count"}),
     ],
 )
 def test_entries_and_exits_are_summed(header, cells, options, step):
     lines = [f"{START + n},{cell}\n" for n, cell in zip([0, 70, 100], cells, strict=True)]
-    options = {"in_column": "in", "out_column": "out"} | options
+    options = PASSAGES | {"time_marks": "event"} | options
     labels = read_labels(f"time,{header}\n" + "".join(lines[::step]), **options)
     assert list_labels(labels) == [(0, 70, 2), (70, 100, 1), (100, 150, 5)]
 
@@ -167,9 +169,9 @@ def test_interval_totals_label_only_the_times_whose_count_is_known():
         format_lines("time,in,out", "3,0", "0,0", "0,2", "0,0"),
         {"in_column": "in", "out_column": "out"},
     )
-    with pytest.raises(ValueError, match=r"300 s apart.* --time-marks start or --time-marks end"):
+    with pytest.raises(ValueError, match="--time-marks start or --time-marks end"):
         read_labels(text, **options)
-    expected = [(240, 300, 3), (300, 600, 3), (840, 900, 1), (900, 1200, 1)]
+    expected = [(280, 300, 3), (300, 600, 3), (870, 900, 1), (900, 1200, 1)]
     assert list_labels(read_labels(text, time_marks="start", **options)) == expected
     shifted = [(start - 300, end - 300, label) for start, end, label in expected]
     assert list_labels(read_labels(text.replace("time", "end"), **options)) == shifted
@@ -190,4 +192,52 @@ def test_running_totals_are_refused_until_they_are_declared():
     options = {"in_column": "in", "out_column": "out", "time_marks": "event"}
     with pytest.raises(ValueError, match="pass --cumulative"):
         read_labels(text, **options)
-    assert read_labels(text, is_cumulative=True, **options).labels == [1, 2, 2, 3, 3, 4, 4, 5]
+    with pytest.raises(ValueError, match=r"differ by 1, .* --initial-count"):
+        read_labels(text, is_cumulative=True, **options)
+    labels = read_labels(text, is_cumulative=True, initial_count=1, **options)
+    assert labels.labels == [1, 2, 2, 3, 3, 4, 4, 5]
+
+
+def test_running_totals_of_two_doors_are_refused():
+    text = format_lines("time,in,out", "10,10", "5,5", "11,10", "6,5", "12,10", "7,5")
+    with pytest.raises(ValueError, match="totals of one counter"):
+        read_labels(text, is_cumulative=True, time_marks="event", **PASSAGES)
+
+
+def test_totals_without_their_empty_intervals_are_no_events():
+    text = "time,in,out\n" + "".join(f"{START + 300 * n},1,0\n" for n in (1, 2, 5, 10, 11, 17))
+    with pytest.raises(ValueError, match="--time-marks"):
+        read_labels(text, **PASSAGES)
+    text = text.replace("in,out", "label,out")
+    assert {end - start for start, end in read_labels(text, time_marks="end").periods} == {300}
+
+
+def test_closing_count_of_an_hour_labels_a_minute_at_most():
+    labels = read_labels(f"start,end,in,out\n{START},{START + 3600},2,0\n", **PASSAGES)
+    assert list_labels(labels) == [(3540, 3600, 2)]
+
+
+def test_count_beside_a_direction_needs_its_meaning():
+    text = format_lines("time,way,count", "in,1", "in,2", "out,1")
+    with pytest.raises(ValueError, match=r"line 3: .*--amount-column count.*--ignore-column count"):
+        read_labels(text, **DIRECTIONS)
+    assert read_labels(text, {"ignored": ["count"]}, **DIRECTIONS).labels == [1, 2, 1]
+    labels = read_labels(text, amount_column="count", time_marks="event", **DIRECTIONS)
+    assert labels.labels == [1, 3, 2]
+
+
+def test_interval_of_overlapping_exports_is_not_counted_twice():
+    text = format_lines("end,in,out", "2,0", "1,0")
+    with pytest.raises(ValueError, match="line 5: it repeats line 2"):
+        read_labels(2 * text, **PASSAGES)
+
+
+def test_interval_with_an_empty_total_labels_nothing():
+    labels = read_labels(format_lines("end,in,out", "0,0", "2,", "1,"), **PASSAGES)
+    assert list_labels(labels) == [(-300, 0, 0)]
+
+
+def test_merged_cells_cannot_select_a_room():
+    text = format_lines("time,room,label", "A,1", ",2", "B,3")
+    with pytest.raises(ValueError, match="line 3: 'room' is empty"):
+        read_labels(text, {"filters": [("room", "A")]})
