@@ -40,3 +40,33 @@ These were rejected by reasoning, and not built.
   third once in 40 s. An observer now adds the jitter of its own timer to the limit. No transfer followed in five such
   runs with pauses or busy processes, so the margin could shrink from 30 to 20 ms. A one-way delay of 20 ms had
   been at the edge of detection.
+
+## Measurements
+
+`python -m benchmarks.slow_nodes` on three nodes, on a machine that other tests kept fully busy. The usual median was 9
+to 20 ms. The second column is the state from 10 s to 20 s after the onset, in one run.
+
+| The leader's | Without the monitor | With it, late until (three runs) | Median afterwards |
+|---|---|---|---|
+| Link, 0.1 s one way | Median 419 ms | 4.3, 4.5, 4.6 s | 13 to 21 ms |
+| Link, 0.9 s | Every upload refused | 5.8, 6.0, 6.7 s | 12 to 18 ms |
+| Link, 2 s | Not run | 6.9, 7.0, 7.9 s | 10 to 25 ms |
+| Flushes, 0.5 s | Median 1,423 ms | 3.7, 3.7, 4.1 s | 9 to 18 ms |
+| Pauses of 0.15 s | Median 92 ms | 0, 0, 1.1 s | 10 to 20 ms |
+
+- **Transfers without the restart** recovered after 11.9 s at 0.9 s, and after 7.0 s at 2 s, in one run each. So the
+  restart mainly bounds the time.
+- **An election timeout of 1.6 s:** 7.0 s for the link at 0.9 s, and 5.0 s for flushes of 1.3 s. A much longer timeout
+  adds its election to a restart, so the 10 s hold only near the default.
+- **Every node slow:** no transfer in 30 s, with 40 ms one way, with all nodes and three busy processes on one core, and
+  with pauses of 80 ms.
+- **Idle cost:** 5.7% to 6.2% of a core for each node, against 4.9% to 5.3%.
+
+## What remains
+
+- A leader that shares one core with ten busy processes still answers within the margin. It stayed, and the median rose
+  from 13 to 42 ms, and in another run from 31 to 53 ms. With twenty it was replaced.
+- If leading is what makes each node slow, the leadership keeps moving, every 40 s. A longer wait could keep a leader that
+  has really failed beyond P4's 60 s. This case ran only in the simulation of `tests/unit/membership/test_leadership.py`.
+- A slow node keeps its shards, so sites that use it still see its delay.
+- A link whose bandwidth is saturated was not tested.
