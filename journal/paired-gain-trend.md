@@ -1,5 +1,7 @@
 # The gain's trend and margin in a changing fleet
 
+The absent sites and the estimate of level 5 are in [fleet-gain-estimate.md](fleet-gain-estimate.md).
+
 ## Problem
 
 The history holds sums by cohort, and the report treated them as if every round had the same sites.

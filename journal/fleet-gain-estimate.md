@@ -1,0 +1,89 @@
+# Estimating the gain of the whole fleet
+
+## Problem
+
+The verdict was the mean gain of the sites that measure one. In 100 simulated pilots, those sites' true gain
+is about 0.02 people and the fleet's 0.8, so the verdict answered another question than it was asked. Under `fedproto`,
+unlabelled sites got six times worse and the verdict improved.
+
+## Design
+
+Sites that [score themselves](self-scoring.md) report their gain at four label levels. Every other site reports
+its level, and gets the interpolated mean of its cohort's scorers. The recorder does that on the site table's
+arrays. With a million sites and 3% of changed uploads, a summary took 1.6 to 1.8 s of CPU time, against 0.95 to 1.1 s
+before (`python -m benchmarks.report_cost`, on a busy machine).
+
+`gain` keeps its meaning, for programs that read it. The verdict and the trend use the estimate.
+
+A site without labels has no count alone. Scoring it against 0 would make any blend look good, even
+`fedproto`'s, so it is scored against the best constant, as in `simulate`.
+
+## What a label level is
+
+The choices below were made on 45 generated pilots with seeds 0 to 44, and 5 of Wi-CaL.
+
+| Level | Bias of the fleet's estimate | Standard deviation |
+|---|---|---|
+| The number of distinct counts above 0, scored at 0, 1, 3 and 8 (commit f65ea6be) | +0.13 | 0.28 |
+| The width of the labelled range, scored at 0, 1, 5 and 20 | +0.04 | 0.35 |
+| The same, with visits that start in the middle half of the counts | +0.10 | 0.35 |
+
+The number of counts was the first guess. But 10 scattered labels span the room's range and need no blend, while a
+scorer's visit of as many counts covers a corner of it. In pilots with staged scorers, such sites were
+credited with about 2.0 and gained about 0.2. The third row was meant to reduce noise, and did not measurably.
+Its run also had later labels, so the rows differ in more than that. The number of samples was not tried: 35 adjacent ones are worth
+four labels.
+
+## The margin
+
+The sampling margin treats the scorers as a sample of their room type. A cohort without scorers gets the whole
+variance between sites, because its sites may all differ in one direction. That margin alone covered 88% of the
+pilots, and 67% of those with 60 sites: bias does not shrink with more scorers. Scores miss later drift, and a scorer's
+peers were chosen by its labels. So the margin also has shares of each site's error and gain.
+
+| Shares of error and gain | Covered | Under `fedproto` | Median margin |
+|---|---|---|---|
+| 0, 0 | 88% | 82% | 0.47 |
+| 0.05, 0.15 | 94% | 88% | 0.49 |
+| 0.1, 0.25 (chosen) | 100% | 90% | 0.57 |
+| 0.15, 0.25 | 100% | 98% | 0.58 |
+
+The last row called the default fleet of `simulate` unclear at 400 sites, with an estimate of 0.57 ± 0.66.
+The measured gain's margin covered 82% without such a term, and 92% to 96% with 0.1 and 0.3.
+
+## The trend
+
+Each round stores the change of the estimate for the same scorers and levels.
+
+| A change above 0.1 is a trend if | Switches to `fedproto` found, of 33 that cost over 0.2 | False trends in 50 pilots |
+|---|---|---|
+| It exceeds the margin of the paired changes (commit f65ea6be) | 14 | 0 |
+| It exceeds half of that margin | 29 | 3 |
+| It exceeds the estimate's sampling margin, or the scorers agree on its direction (chosen) | 29 | 0 |
+
+Under `fedproto` nearly all scorers lose, but by 0 to 8 people, and a t-test takes that spread for noise. Limiting each
+change to 0.5 keeps the agreement. The test is made for each stored period, because a week of small changes would
+drown one large round.
+
+Counting the loss of a blend as a change, but not its return, would add up to a fall in a site that flips. Neither counts.
+
+## Absent sites
+
+95 sites had constant gains. When only 3 uploaded, the chart fell from +0.16 to -0.15. And once 60 buses with falling
+gains were absent for half of the period, "worsening" became "improving". Both came from summing only a round's participants.
+
+| Option | Verdict |
+|---|---|
+| Chain the chart from the paired changes | Not built. Every report would rewrite the past when sites join |
+| Count the sites of the last day | Not built. The chart would move a day later |
+| Count every site with a token, by its last upload | Chosen |
+
+A restarted node lacks the summaries of expired uploads. It carries on the part of the last stored sums that its own table does not
+explain, in proportion to the sites that are still missing. That is exact until some of them return. The price of the design is
+that a dead site keeps its last gain until it is revoked.
+
+Shares describe a state, so they are those of the newest round. "79% share no labels" had been an average.
+
+## Results on fresh seeds
+
+RESULTS
