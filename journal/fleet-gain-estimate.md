@@ -48,7 +48,7 @@ peers were chosen by its labels. So the margin also has shares of each site's er
 | 0.1, 0.25 (chosen) | 100% | 90% | 0.57 |
 | 0.15, 0.25 | 100% | 98% | 0.58 |
 
-The last row called the default fleet of `simulate` unclear at 400 sites, with an estimate of 0.57 ± 0.66.
+The last row's margin was mostly allowance in larger fleets: 0.49 against a sampling margin of 0.30, at 400 sites.
 The measured gain's margin covered 82% without such a term, and 92% to 96% with 0.1 and 0.3.
 
 ## The trend
@@ -86,4 +86,19 @@ Shares describe a state, so they are those of the newest round. "79% share no la
 
 ## Results on fresh seeds
 
-RESULTS
+[The monitoring page](../docs/monitoring.md#how-often-it-is-right) has the totals for seeds 1000 to 1099. They were run with the
+estimator of commit 65dcc4b2, while an upload still ran all trials. An earlier run, with the estimator before that and the shares
+0.15 and 0.25, covered 97, 95 and 95 of the pilots. No constant was changed after either.
+
+| Generator | Estimate covered | Mean estimate and true gain | Covered under `fedproto` | Switches found |
+|---|---|---|---|---|
+| `latent` | 33 of 34 | 0.79, 0.72 | 32 | 17 of 19 |
+| `multipath` | 33 of 33 | 0.95, 0.94 | 32 | 18 of 22 |
+| `motion` | 31 of 33 | 0.53, 0.63 | 29 | 13 of 18 |
+
+The weakest case is `fedproto` with scorers that only have staged visits: 15 of 20 are covered. Five of the six trends
+without a switch are in the `deployment` mix. That round adds labels, and its true change was not measured, so some may be real.
+
+The margins are wide. Only 57 pilots get the verdict "helps". The default fleet of `simulate` at 400 sites gets 0.55 ± 0.58,
+which is still unclear, although an in-process run of that fleet had a true gain of 0.72. A second blend for each scorer, chosen as
+if it had no labels, would remove one source of bias and allow a smaller margin. It needs a change of the protocol, and was not built.
