@@ -52,9 +52,10 @@ if is_reset:
     model.add_samples(rows[:500], labels[:500], times[:500])
     model = model.create_successor(model.encoder)
 model.add_samples(rows, labels, times)
-model.set_labels(rows[-60:], 20 * [5, 5, -1], times[-60:])
+model.set_labels(rows[-60:], 5 * [*7 * [5], *5 * [-1]], times[-60:])
 model.save(path)
-pickle.dump(model.get_samples(), sys.stdout.buffer)
+upload = model.build_upload()
+pickle.dump((model.get_samples(), upload.sample_counts, upload.get_prototypes()), sys.stdout.buffer)
 """
 
 
@@ -108,13 +109,18 @@ def test_full_window_keeps_every_sample_and_learns_none_again(
     labels, times = np.arange(4000) // 25 % 4, START + 0.5 + np.arange(4000)
     rows = np.random.default_rng(0).normal(3 * labels[:, None], 0.6, (4000, feature_count))
     rows, path = (rows + 5 * np.arange(feature_count)).round(decimal_count), tmp_path / "model"
-    expected = run_released(_SAVE_MODEL, (str(path), rows, labels, times, is_reset))
+    arguments = str(path), rows, labels, times, is_reset
+    expected, sample_counts, prototypes = run_released(_SAVE_MODEL, arguments)
     model = SiteModel.from_records(SiteModel.load(path).export_records())
     assert all(map(np.array_equal, model.get_samples(), expected))
     assert model.add_samples(rows[:-60], labels[:-60], times[:-60]) == 0
     upload = model.build_upload()
     assert upload.classes == (0, 1, 2, 3, 5)
-    assert sum(upload.sample_counts) > len(expected[1]) - 20
+    # Only the corrected samples, their blocks and the open blocks may be missing.
+    assert sum(upload.sample_counts) > len(expected[1]) - 40
+    if decimal_count:
+        assert upload.sample_counts == sample_counts
+        assert is_reset or np.array_equal(upload.get_prototypes(), prototypes)
     # The replay corrects the label 5, and restores the samples that were withdrawn.
     assert np.count_nonzero(expected[1] == 5) < model.add_samples(rows, labels, times) <= 60
     assert 5 not in model.get_samples()[1]

@@ -2,12 +2,19 @@
 
 import numpy as np
 
-from protoblend.site.model.blocks import find_complete_blocks
-
 
 def select_published(model):
-    samples = model.sample_store.samples
-    return samples[find_complete_blocks(samples["block"], samples["digest"])]
+    store = model.sample_store
+    return store.samples[store.find_published_samples()]
+
+
+def compute_max_leverage(weights):
+    """Return how much of one sample a combination of prototypes with these `weights` can hold.
+
+    That is 1 if it isolates the sample, and at most 1/3 if it splits no block.
+    """
+    _, singular_values, basis = np.linalg.svd(np.array(weights), full_matrices=False)
+    return np.square(basis[singular_values > 1e-4]).sum(axis=0).max(initial=0)
 
 
 class Observer:

@@ -95,3 +95,9 @@ async def client(create_client, cluster):
 def uploads():
     """Uploads that all differ."""
     return [create_upload("space", [0, 5], [3, 9], np.full((2, 4), value)) for value in range(8)]
+
+
+@pytest.fixture
+def disable_noise(monkeypatch):
+    """Noise would hide from a test that two blocks overlap."""
+    monkeypatch.setattr("protoblend.site.model.prototypes._sum_noise", lambda *_: 0.0)

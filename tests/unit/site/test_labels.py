@@ -15,7 +15,6 @@ from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
 from tests.support.cluster import run_cli, wait_until
-from tests.support.samples import Observer
 
 START = 1_800_000_000
 # Six rows of each count, a minute apart.
@@ -106,19 +105,21 @@ async def test_long_period_gives_few_samples_and_all_of_them_are_corrected(creat
     assert set(site._store.model.get_samples()[1]) == {2}
 
 
+@pytest.mark.usefixtures("disable_noise")
 @pytest.mark.parametrize("seed", range(3))
-async def test_no_sequence_of_imports_isolates_a_sample(create_site, seed):
-    random, site = np.random.default_rng(seed), create_site(encoder=create_encoder(1024))
-    observer = Observer(random.normal(size=(len(TIMES), 1024)))
-    site._store.row_history.add_rows(observer.rows, START + 100.0 * np.arange(len(TIMES)))
+async def test_no_sequence_of_imports_isolates_a_sample(cluster, create_site, seed):
+    random, site = np.random.default_rng(seed), create_site(encoder=create_encoder(40))
+    site.add_unlabelled_rows(features := draw_features(COUNTS, seed, 40, slope=0.05), TIMES)
     for _ in range(12):
-        starts = np.sort(START + 100 * random.choice(len(TIMES), 4, replace=False))
+        starts = np.sort(random.choice(TIMES, 4, replace=False))
         site.add_labels(
             starts, random.integers(3, size=4), source="a", replace=random.random() < 0.3
         )
-        observer.observe_upload(site._store.model)
-    assert len(observer.sums) > 12
-    assert observer.compute_min_error() > 0.4
+        await asyncio.to_thread(site.send_upload)
+    prototypes = [row for upload in cluster.uploads.values() for row in upload.get_prototypes()]
+    weights = np.linalg.lstsq(features.T, np.transpose(prototypes), rcond=None)[0].T
+    _, singular_values, directions = np.linalg.svd(weights, full_matrices=False)
+    assert 0 < np.square(directions[singular_values > 1e-3]).sum(axis=0).max() < 1 / 3 + 0.01
 
 
 def test_label_holds_until_the_next_for_a_bounded_time():
@@ -217,11 +218,7 @@ async def test_background_round_defers_no_correction(cluster, create_site):
     site.add_samples(features[::60], [1, 2, 0])
     site.start()
     await wait_until(lambda: (2, 1) in cluster.uploads)
-    assert (
-        (cluster.uploads[2, 1].get_prototypes() != cluster.uploads[1, 1].get_prototypes())
-        .any(1)
-        .all()
-    )
+    assert cluster.uploads[2, 1].sample_counts == (57, 57, 57)
 
 
 @pytest.mark.parametrize("clears_gaps", [False, True])

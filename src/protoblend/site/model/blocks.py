@@ -1,26 +1,28 @@
-"""Groups the samples of each class into blocks, which are published whole and evicted whole.
+"""Groups samples into blocks, and decides which leave a full window.
 
-A class has one open block, which its samples join in order of arrival. The block is complete once
-it has `BLOCK_SIZE` distinct rows, so a repeated row has its full weight, but fills no block.
+Each label has a queue, whose open block new samples join in order of arrival. The block is complete
+once it has `BLOCK_SIZE` distinct rows, so a repeated row has its full weight, but fills no block.
+No correction moves a sample. A site that restores an older state and reads the same samples again
+therefore forms the same blocks.
 """
 
 import heapq
-from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
-from protoblend.protocol.limits import CLASS_COUNT, MIN_SAMPLE_COUNT
-from protoblend.site.model.arrays import Booleans, Integers
-from protoblend.site.model.label_log import LABEL_BITS
-
-BLOCK_SIZE = MIN_SAMPLE_COUNT
-NO_BLOCK = -1
-# A sample's exposure, which decides its noise: its block was published without noise by a version
-# up to 0.3.1; its block is its first; or it may have been published in another block.
-EXACT, FIRST_BLOCK, LATER_BLOCK = range(3)
+from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.site.model.arrays import Integers
+from protoblend.site.model.block_log import (
+    BLOCK_SIZE,
+    NO_BLOCK,
+    NORMAL_NOISE,
+    WITHHELD_ROW,
+    encode_entry,
+)
+from protoblend.site.model.label_log import LABEL_BITS, NO_LABEL, LabelLog
+from protoblend.site.model.sample_keys import compute_member_keys
 
 
 @dataclass(slots=True, eq=False)
@@ -35,116 +37,148 @@ class Sample:
     key: int
     # The hash of the features.
     digest: int
-    block: int
-    exposure: int
+    # The label that the sample arrived with.
+    queue: int
     # Whether `add_samples` gave the label, and the table of imported labels does not know it yet.
     is_direct: int
-
-
-def find_complete_blocks(blocks: Integers, digests: Integers) -> Booleans:
-    """Mark the samples whose block is complete."""
-    order = np.lexsort((digests, blocks))
-    is_distinct = np.ones(len(order), bool)
-    is_distinct[1:] = (np.diff(blocks[order]) != 0) | (np.diff(digests[order]) != 0)
-    ids, row_counts = np.unique(blocks[order][is_distinct], return_counts=True)
-    return np.isin(blocks, ids[(row_counts >= BLOCK_SIZE) & (ids != NO_BLOCK)])
-
-
-def validate_blocks(samples: NDArray[np.void], block_count: int) -> None:
-    """Raises `ValueError` unless `BlockIndex` could have formed the blocks of `samples`."""
-    blocks = defaultdict[int, set[tuple[int, int]]](set)
-    for block, label, digest in samples[["block", "label", "digest"]].tolist():
-        blocks[block].add((label, digest))
-    open_labels = [min(rows)[0] for rows in blocks.values() if len(rows) < BLOCK_SIZE]
-    is_valid = len(open_labels) == len(set(open_labels)) and all(
-        0 <= block < block_count
-        and len(rows) <= BLOCK_SIZE
-        and 0 <= min(rows)[0] == max(rows)[0] < CLASS_COUNT
-        for block, rows in blocks.items()
-    )
-    if not (is_valid and np.isin(samples["exposure"], (EXACT, FIRST_BLOCK, LATER_BLOCK)).all()):
-        raise ValueError("the samples have invalid blocks")
+    # Not stored, because the log of blocks has it.
+    block: int = NO_BLOCK
 
 
 class BlockIndex:
-    """Sets the fields `block` and `exposure` of the samples that it holds."""
+    """Sets the field `block` of the samples that it holds."""
 
-    def __init__(self, samples: Iterable[Sample], block_count: int, max_extension: int) -> None:
+    def __init__(
+        self, samples: Iterable[Sample], vacancies: Integers, log_length: int, max_extension: int
+    ) -> None:
         """A block's life is extended by a pseudorandom number of samples below `max_extension`."""
-        # The number of blocks ever opened, which is the identifier of the next one.
-        self.block_count, self._max_extension = block_count, max_extension
-        self._complete_blocks: dict[int, list[Sample]] = {}
-        # The samples that have joined a block since the caller last emptied this set.
-        self.changed_samples = set[Sample]()
-        # By class: the open block, a heap of (expiry, block), and the size of the complete blocks.
+        self._log_length, self._max_extension = log_length, max_extension
+        self._new_entries: list[int] = []
         self._open_blocks: list[list[Sample]] = [[] for _ in range(CLASS_COUNT)]
+        # By key: the withdrawn members of open blocks.
+        self._vacancies = {
+            key: Sample(index, NO_LABEL, np.nan, key, digest, queue, False)
+            for index, key, digest, queue in vacancies.tolist()
+        }
+        # By class: its members of each complete block, a heap of (expiry, block), and their number.
+        self._groups: list[dict[int, list[Sample]]] = [{} for _ in range(CLASS_COUNT)]
         self._expiries: list[list[tuple[int, int]]] = [[] for _ in range(CLASS_COUNT)]
-        self._complete_sizes = CLASS_COUNT * [0]
-        groups = defaultdict[int, list[Sample]](list)
-        for sample in samples:
-            groups[sample.block].append(sample)
-        unassigned = groups.pop(NO_BLOCK, [])
-        for members in groups.values():
-            if _is_complete(members):
-                self._add_block(members)
+        self._class_sizes = CLASS_COUNT * [0]
+        for sample in sorted([*samples, *self._vacancies.values()], key=_get_index):
+            if sample.block == NO_BLOCK:
+                self._join_open_block(sample)
             else:
-                self._open_blocks[members[0].label] = members
-        for sample in unassigned:
-            self.add_sample(sample)
+                self._join_group(sample)
 
     def add_sample(self, sample: Sample) -> None:
-        self.changed_samples.add(sample)
-        members = self._open_blocks[sample.label]
-        if members:
-            sample.block = members[0].block
-        else:
-            sample.block, self.block_count = self.block_count, self.block_count + 1
-        # A repeat of the previous row completes nothing, and an open block may be long.
-        is_repeat = bool(members) and members[-1].digest == sample.digest
-        members.append(sample)
-        if not is_repeat and _is_complete(members):
-            self._open_blocks[sample.label] = []
-            self._add_block(members)
-
-    def remove_sample(self, sample: Sample) -> None:
-        """The other samples of a complete block join new blocks."""
-        if sample.block not in self._complete_blocks:
-            self._open_blocks[sample.label].remove(sample)
+        """A sample that has a `block` returns to it."""
+        if sample.block != NO_BLOCK:
+            self._join_group(sample)
             return
-        for member in self._remove_block(sample.block):
-            member.exposure = LATER_BLOCK
+        if vacancy := self._vacancies.pop(sample.key, None):
+            self._open_blocks[vacancy.queue].remove(vacancy)
+            sample.queue = vacancy.queue
+        self._join_open_block(sample)
+
+    def withhold_sample(self, sample: Sample) -> None:
+        """Add a sample that is never published."""
+        key = compute_member_keys(sample.key, sample.digest)
+        self._record_block([sample], [encode_entry(key, WITHHELD_ROW, NORMAL_NOISE)])
+
+    def set_label(self, sample: Sample, label: int) -> None:
+        """`NO_LABEL` removes the sample."""
+        if sample.block == NO_BLOCK:
+            sample.label = label
+            if label == NO_LABEL:
+                self._vacancies[sample.key] = sample
+            return
+        for member in self._remove_group(sample.label, sample.block):
             if member is not sample:
-                self.add_sample(member)
+                self._join_group(member)
+        sample.label = label
+        if label != NO_LABEL:
+            self._join_group(sample)
+
+    def set_key(self, sample: Sample, key: int) -> None:
+        """The caller renames the sample in the log of blocks."""
+        sample.key = key
+        if sample.block != NO_BLOCK:
+            # The key decides the expiry.
+            self.set_label(sample, sample.label)
 
     def evict_samples(self) -> list[Sample]:
-        """Remove the first block to expire from the largest class, and return its samples.
+        """Remove the largest class's members of its first block to expire, and return them.
 
-        If an open block is larger than that class, its oldest sample leaves instead.
+        If an open block is larger than that class, its oldest member leaves instead.
         """
-        size, longest = max(self._complete_sizes), max(self._open_blocks, key=len)
+        size, longest = max(self._class_sizes), max(self._open_blocks, key=len)
         if len(longest) > size:
-            return [longest.pop(0)]
-        expiries = self._expiries[self._complete_sizes.index(size)]
-        while (block := heapq.heappop(expiries)[1]) not in self._complete_blocks:
-            pass
-        return self._remove_block(block)
+            oldest = longest.pop(0)
+            return [] if self._vacancies.pop(oldest.key, None) else [oldest]
+        label = self._class_sizes.index(size)
+        while True:
+            expiry, block = heapq.heappop(self._expiries[label])
+            members = self._groups[label].get(block)
+            if members and self._compute_expiry(members[0]) == expiry:
+                return self._remove_group(label, block)
 
-    def _add_block(self, members: list[Sample]) -> None:
-        first = min(members, key=_get_index)
-        expiry = first.index + (first.key >> LABEL_BITS) % self._max_extension
-        heapq.heappush(self._expiries[first.label], (expiry, first.block))
-        self._complete_blocks[first.block] = members
-        self._complete_sizes[first.label] += len(members)
+    def flush_blocks(self, log: LabelLog) -> LabelLog:
+        """Return `log` with the blocks that were completed since the last call."""
+        entries, self._new_entries = self._new_entries, []
+        return log.append_entries(np.array(entries, np.int64)) if entries else log
 
-    def _remove_block(self, block: int) -> list[Sample]:
-        members = self._complete_blocks.pop(block)
-        self._complete_sizes[members[0].label] -= len(members)
+    def export_vacancies(self) -> Integers:
+        """Return the index, key, digest and queue of each withdrawn member of an open block."""
+        rows = [(old.index, old.key, old.digest, old.queue) for old in self._vacancies.values()]
+        return np.array(sorted(rows), np.int64).reshape(-1, 4)
+
+    def _join_open_block(self, sample: Sample) -> None:
+        members = self._open_blocks[sample.queue]
+        members.append(sample)
+        # A repeat of the previous row completes nothing, and an open block may be long.
+        if len(members) < BLOCK_SIZE or members[-2].digest == sample.digest:
+            return
+        if len(digests := [*{member.digest: None for member in members}]) == BLOCK_SIZE:
+            self._open_blocks[sample.queue] = []
+            entries = [
+                encode_entry(
+                    compute_member_keys(member.key, member.digest),
+                    digests.index(member.digest),
+                    NORMAL_NOISE,
+                )
+                for member in members
+            ]
+            self._record_block(members, entries)
+
+    def _record_block(self, members: list[Sample], entries: list[int]) -> None:
+        for member in members:
+            member.block = self._log_length
+            if member.label == NO_LABEL:
+                del self._vacancies[member.key]
+            else:
+                self._join_group(member)
+        self._new_entries += entries
+        self._log_length += len(entries)
+
+    def _join_group(self, sample: Sample) -> None:
+        """The oldest member of a group is its first, and gives it its expiry."""
+        members = self._groups[sample.label].setdefault(sample.block, [])
+        members.append(sample)
+        if sample.index < members[0].index:
+            members[0], members[-1] = sample, members[0]
+        if members[0] is sample:
+            expiry = self._compute_expiry(sample)
+            heapq.heappush(self._expiries[sample.label], (expiry, sample.block))
+        self._class_sizes[sample.label] += 1
+
+    def _remove_group(self, label: int, block: int) -> list[Sample]:
+        members = self._groups[label].pop(block)
+        self._class_sizes[label] -= len(members)
         return members
+
+    def _compute_expiry(self, sample: Sample) -> int:
+        return sample.index + (sample.key >> LABEL_BITS) % self._max_extension
 
 
 def _get_index(sample: Sample) -> int:
     return sample.index
-
-
-def _is_complete(members: list[Sample]) -> bool:
-    return len({sample.digest for sample in members}) >= BLOCK_SIZE

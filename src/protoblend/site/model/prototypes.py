@@ -1,8 +1,7 @@
 """The prototypes that a site publishes: each class's mean over its complete blocks, with noise.
 
-While a sample stays in its block, no combination of uploads separates it from the block's others.
-A correction, a reset or a deleted state directory can put it into another block, so each sample
-has secret noise too. The noise follows from the sample, and no repetition averages it out.
+No combination of uploads separates a sample from its block. After a deleted state directory it can
+be in another block, so each sample has secret noise too, which follows from the sample.
 See journal/sample-noise.md.
 """
 
@@ -13,16 +12,16 @@ from numpy.typing import NDArray
 
 from protoblend.site.encoder import Encoder, FeatureEncoder
 from protoblend.site.model.arrays import ClassMeans, Floats, find_finite_rows
-from protoblend.site.model.blocks import BLOCK_SIZE, LATER_BLOCK, find_complete_blocks
+from protoblend.site.model.block_log import BLOCK_SIZE, HIGH_NOISE, Memberships
 from protoblend.site.model.sample_keys import find_guessable_rows
 from protoblend.site.model.samples import SampleStore
 
-# By exposure: the variance of a sample's noise, relative to that of the rows of its block. With 2,
-# a sample with noise reveals as much as the mean of its block.
+# By noise level: the variance of a sample's noise, relative to that of the rows of its block.
+# With 2, a sample with noise reveals as much as the mean of its block.
 NOISE_VARIANCES = (0.0, 1 / 3, 2.0)
-# The variance of further noise in a later block, with the correlations of the block's rows. An
+# The variance of further noise at the high level, with the correlations of the block's rows. An
 # observer can average the other noise over correlated features. This one weighs a block's rows
-# unequally, so a first block has none.
+# unequally, so the normal level has none.
 _CORRELATED_VARIANCE = 1 / 3
 # Multiplied by this, a uniform int16 has a variance of 1.
 _UNIT_SCALE = 3**0.5 / 2**15
@@ -30,21 +29,22 @@ _UNIT_SCALE = 3**0.5 / 2**15
 
 def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMeans:
     """One class at a time, so that a prototype's bytes depend on no other class."""
-    samples = store.samples
-    is_published = find_complete_blocks(samples["block"], samples["digest"])
-    is_published &= ~np.isin(samples["block"], samples["block"][store.is_faulty])
+    samples, is_published = store.samples, store.find_published_samples()
     labels, counts, means = [], [], []
     for label in np.unique(samples["label"][is_published]):
-        members = samples[is_published & (samples["label"] == label)]
+        is_member = is_published & (samples["label"] == label)
+        members, memberships = samples[is_member], store.memberships.select(is_member)
         # An affine map commutes with the mean. Noise in its output could be projected away.
         rows = members["features"].astype(np.float64)
         if not isinstance(encoder, Encoder):
             rows = encoder.encode(members["features"])
             # A sample may be older than the encoder.
-            is_encoded = ~np.isin(members["block"], members["block"][~find_finite_rows(rows)])
+            is_encoded = ~np.isin(memberships.blocks, memberships.blocks[~find_finite_rows(rows)])
             members, rows = members[is_encoded], rows[is_encoded]
+            memberships = memberships.select(is_encoded)
         if len(members):
-            mean = rows.mean(axis=0) + _sum_noise(members, rows, store.secret) / len(members)
+            noise = _sum_noise(members, memberships, rows, store.secret)
+            mean = rows.mean(axis=0) + noise / len(members)
             labels.append(label)
             counts.append(len(members))
             means.append(
@@ -57,35 +57,37 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
     )
 
 
-def _sum_noise(samples: NDArray[np.void], rows: Floats, secret: bytes) -> Floats:
+def _sum_noise(
+    samples: NDArray[np.void], memberships: Memberships, rows: Floats, secret: bytes
+) -> Floats:
     """Return the noise of whole blocks of `samples`. Equal rows of a block share theirs."""
-    order = np.lexsort((samples["key"], samples["digest"], samples["block"]))
-    blocks, digests = samples["block"][order], samples["digest"][order]
-    starts = np.flatnonzero(np.append(True, (np.diff(blocks) != 0) | (np.diff(digests) != 0)))
+    row_ids = memberships.blocks * BLOCK_SIZE + memberships.row_numbers
+    order = np.lexsort((samples["key"], row_ids))
+    starts = np.flatnonzero(np.diff(row_ids[order], prepend=-1))
     # A block has exactly `BLOCK_SIZE` distinct rows, and one sample stands for each.
     indices = order[starts].reshape(-1, BLOCK_SIZE)
     weights = np.diff(starts, append=len(order)).reshape(-1, BLOCK_SIZE)
-    exposures = np.maximum.reduceat(samples["exposure"][order], starts).reshape(-1, BLOCK_SIZE)
+    levels = memberships.noise_levels[indices]
     # The mean of a block would show a row that is most of it.
-    exposures[2 * weights > weights.sum(axis=1, keepdims=True)] = LATER_BLOCK
+    levels[2 * weights > weights.sum(axis=1, keepdims=True)] = HIGH_NOISE
     distinct = samples[indices.ravel()]
-    seeds = zip(distinct, exposures.flat, find_guessable_rows(distinct["features"]), strict=True)
+    seeds = zip(distinct, levels.flat, find_guessable_rows(distinct["features"]), strict=True)
     random_bytes = b"".join(
         hashlib.shake_128(
-            b"%d %d " % (exposure, sample["key"] * is_guessable)
+            b"%d %d " % (level, sample["key"] * is_guessable)
             + sample["features"].tobytes()
             + secret * bool(is_guessable)
         ).digest(2 * rows.shape[1])
-        for sample, exposure, is_guessable in seeds
+        for sample, level, is_guessable in seeds
     )
     noise = np.frombuffer(random_bytes, "<i2").reshape(*indices.shape, -1)
-    factors = _UNIT_SCALE * weights * np.sqrt(np.take(NOISE_VARIANCES, exposures))
+    factors = _UNIT_SCALE * weights * np.sqrt(np.take(NOISE_VARIANCES, levels))
     total = ((factors[..., None] * noise).sum(axis=1) * rows[indices].std(axis=1, ddof=1)).sum(0)
-    if (is_later := (exposures == LATER_BLOCK).any(axis=1)).any():
+    if (is_high := (levels == HIGH_NOISE).any(axis=1)).any():
         # The low byte of a value is independent of its size.
-        white = (noise[is_later] << 8) * (weights * (exposures == LATER_BLOCK))[is_later, :, None]
+        white = (noise[is_high] << 8) * (weights * (levels == HIGH_NOISE))[is_high, :, None]
         white = _UNIT_SCALE * np.sqrt(_CORRELATED_VARIANCE) * white.sum(axis=1)
-        total += _correlate_noise(white, rows[indices[is_later]]).sum(axis=0)
+        total += _correlate_noise(white, rows[indices[is_high]]).sum(axis=0)
     return np.asarray(total)
 
 

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.site.model.arrays import Booleans, Floats, Integers, sort_columns
-from protoblend.site.model.blocks import BLOCK_SIZE
+from protoblend.site.model.block_log import BLOCK_SIZE
 from protoblend.site.model.unlabelled import find_flat_rows
 
 # A value is corrupt beyond this multiple of its feature's robust range.

@@ -7,6 +7,7 @@ row that is not coarse has too many digits to recur, so its key leaves out the t
 import hashlib
 import struct
 from collections.abc import Iterable, Sequence
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +16,7 @@ from protoblend.site.model.arrays import Booleans, Floats, Integers
 from protoblend.site.model.label_log import LABEL_MASK
 
 SampleIds = Sequence[str | int] | NDArray[np.integer] | NDArray[np.str_]
+Keys = TypeVar("Keys", int, Integers)
 
 # By number of decimals: a row with up to this many features is coarse.
 _MAX_COARSE_FEATURE_COUNTS = (32, 8, 3, 2)
@@ -25,7 +27,7 @@ MIN_WIDE_FEATURE_COUNT = 6
 # The bits of a coarse row's key that depend on its time. The others are those of its digest.
 WIDE_TIME_MASK, NARROW_TIME_MASK = (1 << 32) - 1, (1 << 40) - 1
 # That of wide rows in version 0.3.1, whose keys remain in the log.
-RELEASED_TIME_MASK = (1 << 24) - 1
+_RELEASED_TIME_MASK = (1 << 24) - 1
 
 
 def compute_digests(rows: NDArray[np.float32]) -> Integers:
@@ -53,6 +55,17 @@ def hash_ids(ids: SampleIds, row_count: int) -> Integers:
             raise ValueError(f"ids[{index}] is {value!r}; expected a string or an integer")
     contents = (str(value).encode(errors="surrogatepass") for value in ids)
     return _hash_contents(contents, domain=b"sample id")
+
+
+def compute_member_keys(keys: Keys, digests: Keys) -> Keys:
+    """Return the keys in the log of blocks. After a reset, an identifier may name another row."""
+    member_keys: Keys = keys ^ digests * ((keys ^ digests) & ~NARROW_TIME_MASK != 0)
+    return member_keys
+
+
+def compute_released_keys(keys: Integers, digests: Integers) -> Integers:
+    """Return the keys that version 0.3.1 gave wide coarse rows."""
+    return digests & ~_RELEASED_TIME_MASK | keys & _RELEASED_TIME_MASK
 
 
 def find_coarse_rows(rows: NDArray[np.float32]) -> Booleans:

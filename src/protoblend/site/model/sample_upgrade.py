@@ -5,12 +5,18 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.model.arrays import Booleans, Floats, Integers
-from protoblend.site.model.blocks import BLOCK_SIZE, EXACT, LATER_BLOCK, NO_BLOCK
+from protoblend.site.model.block_log import (
+    BLOCK_SIZE,
+    HIGH_NOISE,
+    NO_NOISE,
+    encode_entry,
+    rename_members,
+)
 from protoblend.site.model.label_log import LABEL_MASK, NO_LABEL, WITHDRAWN, LabelLog
 from protoblend.site.model.samples import SampleStore, create_samples
 
-# Values of the field `status`. A superseded sample has a later one with its values.
-_ORIGINAL, _SUPERSEDED = 0, 2
+# The `status` of a sample that has a later one with its values.
+_SUPERSEDED = 2
 _DAY_SECONDS = 86400
 
 
@@ -48,23 +54,31 @@ def upgrade_samples(
     log = LabelLog().append_entries(
         np.append(entries, new_entries[new_entries != own_entries[is_kept]])
     )
-    is_kept &= samples["label"] != NO_LABEL
+    keys = zip((own_entries & ~LABEL_MASK)[is_kept], samples["key"][is_kept], strict=True)
+    new_keys = {int(old_key): int(key) for old_key, key in keys if old_key != key}
+    block_log = rename_members(_convert_blocks(entries, retired_entries), new_keys)
+    samples["queue"] = samples["label"]
+    samples = samples[is_kept & (samples["label"] != NO_LABEL)]
+    return SampleStore(samples, log, block_log, added_count=len(entries)).assign_blocks()
 
-    blocks = _list_blocks(own_entries & LABEL_MASK)
-    is_intact = is_kept & (released["status"] == _ORIGINAL)
-    is_intact = is_intact[blocks] & (labels[blocks] == labels[blocks[:, :1]])
-    is_intact[:, 1:] &= np.diff(np.sort(samples["digest"][blocks])) != 0
-    samples["exposure"][blocks] = LATER_BLOCK
-    if len(retired_entries):
-        # After a reset, these blocks had another noise, or were those from before the reset.
-        samples["exposure"] = LATER_BLOCK
-    else:
-        blocks = blocks[is_intact.all(axis=1)]
-        samples["block"], samples["exposure"][blocks] = NO_BLOCK, EXACT
-        samples["block"][blocks] = np.arange(len(blocks))[:, None]
-    retired_keys = np.unique(retired_entries & ~LABEL_MASK)
-    store = SampleStore(samples[is_kept], log, retired_keys, b"", len(entries), len(blocks))
-    return store.assign_blocks()
+
+def _convert_blocks(entries: Integers, retired_entries: Integers) -> LabelLog:
+    """`retired_entries` has the blocks from before a reset, with a block of zeros after each."""
+    keys, retired_keys = entries & ~LABEL_MASK, retired_entries & ~LABEL_MASK
+    first_labels = np.where(np.isin(keys, retired_keys), NO_LABEL, entries & LABEL_MASK)
+    retired_blocks, blocks = retired_keys.reshape(-1, BLOCK_SIZE), keys[_list_blocks(first_labels)]
+    # After a reset, blocks had another noise. The new noise must not help to average that out.
+    follows_reset = np.append(
+        np.logical_or.accumulate(~retired_blocks.any(axis=1)),
+        np.full(len(blocks), len(retired_keys) > 0),
+    )
+    blocks, levels = (
+        np.vstack([retired_blocks, blocks]),
+        np.where(follows_reset, HIGH_NOISE, NO_NOISE),
+    )
+    return LabelLog().append_entries(
+        encode_entry(blocks, np.arange(BLOCK_SIZE), levels[:, None]).ravel()
+    )
 
 
 def _mark_last_occurrences(keys: Integers, is_candidate: Booleans) -> Booleans:

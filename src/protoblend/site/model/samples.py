@@ -16,14 +16,16 @@ from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.model.arrays import Booleans, Floats, Integers, concatenate_selected
-from protoblend.site.model.blocks import (
-    FIRST_BLOCK,
-    LATER_BLOCK,
+from protoblend.site.model.block_log import (
     NO_BLOCK,
-    BlockIndex,
-    Sample,
-    find_complete_blocks,
+    Memberships,
+    find_diverse_blocks,
+    find_memberships,
+    find_whole_blocks,
+    join_blocks,
+    rename_members,
 )
+from protoblend.site.model.blocks import BlockIndex, Sample
 from protoblend.site.model.label_log import (
     LABEL_MASK,
     MIN_UNKNOWN_LABEL,
@@ -35,11 +37,12 @@ from protoblend.site.model.sample_checks import find_faulty_samples
 from protoblend.site.model.sample_keys import (
     MIN_WIDE_FEATURE_COUNT,
     NARROW_TIME_MASK,
-    RELEASED_TIME_MASK,
     WIDE_TIME_MASK,
     SampleIds,
     compute_digests,
     compute_keys,
+    compute_member_keys,
+    compute_released_keys,
     find_coarse_rows,
     find_guessable_rows,
     hash_ids,
@@ -55,10 +58,10 @@ _MAX_WIDE_RUN_LENGTH, _MAX_NARROW_RUN_LENGTH = 3, 30
 _BATCH_SIZE = 4096
 _SECRET_SIZE_BYTES = 16
 _HASH_MULTIPLIER = 0x2545F4914F6CDD1D
-# The fields of `Sample`, in its order.
+# The stored fields of `Sample`, in its order.
 _FIELDS = [
     *[("index", "<i8"), ("label", "<i8"), ("time", "<f8"), ("key", "<i8"), ("digest", "<i8")],
-    *[("block", "<i8"), ("exposure", "<i4"), ("is_direct", "<i4")],
+    *[("queue", "<i4"), ("is_direct", "<i4")],
 ]
 _FIELD_NAMES = [name for name, _ in _FIELDS]
 
@@ -85,7 +88,7 @@ def create_samples(
         samples["key"] = compute_keys(rows, samples["time"], samples["digest"])
     else:
         samples["key"] = hash_ids(ids, len(rows))
-    samples["block"], samples["exposure"], samples["is_direct"] = NO_BLOCK, FIRST_BLOCK, is_direct
+    samples["is_direct"] = is_direct
     return samples
 
 
@@ -116,13 +119,14 @@ class SampleStore:
     # In order of arrival, with distinct keys. `Sample` describes the fields.
     samples: NDArray[np.void]
     log: LabelLog = field(default_factory=LabelLog)
-    # The sorted keys of the samples from before a reset.
-    retired_keys: Integers = field(default_factory=lambda: np.empty(0, np.int64))
+    # Also has the blocks from before a reset. See `block_log.py`.
+    block_log: LabelLog = field(default_factory=LabelLog)
+    # The result of `BlockIndex.export_vacancies`.
+    vacancies: Integers = field(default_factory=lambda: np.empty((0, 4), np.int64))
     # Seeds the noise of guessable rows. Empty until the first one.
     secret: bytes = b""
-    # The number of samples ever added, of blocks ever opened, and of changes to a label or a time.
+    # The number of samples ever added, and of changes to a label or a time.
     added_count: int = 0
-    block_count: int = 0
     correction_count: int = 0
     last_run: RowRun = field(default_factory=RowRun)
     # At most one result of `take_index`. Building it costs four times as much as adding a sample.
@@ -135,9 +139,8 @@ class SampleStore:
         return cls(np.empty(0, create_sample_dtype(feature_count)), secret=secret)
 
     def create_successor(self, feature_count: int) -> "SampleStore":
-        """Return an empty store that knows which samples may have been published."""
-        keys = np.union1d(self.retired_keys, self.log.to_array() & ~LABEL_MASK)
-        return replace(self.create_empty(feature_count, self.secret), retired_keys=keys)
+        """Return an empty store that knows which blocks may have been published."""
+        return replace(self.create_empty(feature_count, self.secret), block_log=self.block_log)
 
     def set_labels(self, new: NDArray[np.void]) -> "tuple[SampleStore, int]":
         """Return the store in which each key of `new` has its last label, and how many changed.
@@ -146,22 +149,27 @@ class SampleStore:
         `ValueError` if an identifier names two different rows.
         """
         _, first_indices, groups = np.unique(new["key"], return_index=True, return_inverse=True)
+        queues = all_labels = new["label"]
         if len(first_indices) < len(new):
             _require_same_rows(new["digest"] == new["digest"][first_indices][groups])
+            # A sample arrives with its first label, as it would in a separate call.
+            order = np.lexsort((queues == NO_LABEL, groups))
+            first_indices = order[np.flatnonzero(np.diff(groups[order], prepend=-1))]
             last_indices = np.zeros_like(first_indices)
             np.maximum.at(last_indices, groups, np.arange(len(new)))
             order = np.argsort(first_indices)
-            new, labels = new[first_indices[order]], new["label"][last_indices[order]]
-            new["label"] = labels
+            new, queues = new[first_indices[order]], queues[first_indices[order]]
+            new["label"] = all_labels[last_indices[order]]
         store, changed_count = self, 0
         for start in range(0, len(new), _BATCH_SIZE):
-            editor = _Editor(store)
-            store = editor.apply_labels(new[start : start + _BATCH_SIZE])
+            editor, batch = _Editor(store), new[start : start + _BATCH_SIZE].copy()
+            batch["queue"] = queues[start : start + _BATCH_SIZE]
+            store = editor.apply_labels(batch)
             changed_count += editor.changed_count
         return store, changed_count
 
     def assign_blocks(self) -> "SampleStore":
-        """Return the store in which the samples with `NO_BLOCK` have joined blocks."""
+        """Return the store in which the samples without a block have joined their queues."""
         return _Editor(self).apply_labels(self.samples[:0])
 
     def select_features(
@@ -172,26 +180,34 @@ class SampleStore:
         An evicted sample is still recognized afterwards if `other_rows` has its time and row.
         """
         samples, entries = select_columns(self.samples, indices), self.log.to_array()
-        known_keys = np.append(entries & ~LABEL_MASK, self.retired_keys)
+        keys = entries & ~LABEL_MASK
+        known_keys = np.append(keys, self.block_log.to_array() & ~LABEL_MASK)
         new_keys, other_rows = dict[int, int](), iter(other_rows)
         while batch := list(itertools.islice(other_rows, _BATCH_SIZE // 8)):
             times, rows = map(np.array, zip(*batch, strict=True))
             others = create_samples(rows, np.zeros(len(rows)), times)
             others = others[np.isin(others["key"], known_keys)]
             new_keys.update(_zip_fields(others["key"], select_columns(others, indices)["key"]))
-        new_keys.update(_zip_fields(self.samples["key"], samples["key"]))
-        keys = np.array([new_keys.get(key, key) for key in known_keys.tolist()], np.int64)
-        was_complete = find_complete_blocks(samples["block"], self.samples["digest"])
+        new_keys.update(_zip_fields(_get_member_keys(self.samples), _get_member_keys(samples)))
+        keys = np.array([new_keys.get(key, key) for key in keys.tolist()], np.int64)
         # Rows without a time that have become equal are one sample.
         is_kept = np.zeros(len(samples), bool)
         is_kept[np.unique(samples["key"], return_index=True)[1]] = True
-        samples, was_complete = samples[is_kept], was_complete[is_kept]
-        is_broken = ~find_complete_blocks(samples["block"], samples["digest"])
-        samples["exposure"][is_broken & was_complete] = LATER_BLOCK
-        samples["block"][is_broken] = NO_BLOCK
-        log = LabelLog().append_entries(keys[: len(entries)] | entries & LABEL_MASK)
-        retired_keys = np.unique(keys[len(entries) :])
-        return replace(self, samples=samples, log=log, retired_keys=retired_keys).assign_blocks()
+        samples, block_log = samples[is_kept], rename_members(self.block_log, new_keys)
+        return replace(
+            self,
+            samples=samples,
+            log=LabelLog().append_entries(keys | entries & LABEL_MASK),
+            block_log=join_blocks(block_log, samples, _get_member_keys(samples)),
+            vacancies=self.vacancies[:0],
+        ).assign_blocks()
+
+    def find_published_samples(self) -> Booleans:
+        """Mark the members of the whole blocks that have one label and no faulty sample."""
+        blocks = self.memberships.blocks
+        is_whole = find_whole_blocks(self.memberships, self.samples["label"])
+        is_whole &= find_diverse_blocks(blocks, self.samples["digest"])
+        return np.asarray(is_whole & ~np.isin(blocks, blocks[self.is_faulty]))
 
     def find_valid_indices(self) -> Integers:
         """Index the samples that are not faulty, in time order if all have a time."""
@@ -212,23 +228,26 @@ class SampleStore:
     def find_logged_labels(self, keys: Integers, digests: Integers) -> Integers:
         """Return the latest label or code of each sample in the log, or `NO_LABEL`."""
         labels = self.log.find_labels(keys)
-        released_keys = digests & ~RELEASED_TIME_MASK | keys & RELEASED_TIME_MASK
         is_missing = (labels == NO_LABEL) & (keys != digests)
-        labels[is_missing] = self.log.find_labels(released_keys[is_missing])
+        labels[is_missing] = self.log.find_labels(compute_released_keys(keys, digests)[is_missing])
         return labels
 
-    def find_retired_keys(self, keys: Integers) -> Booleans:
-        if not len(retired := self.retired_keys):
-            return np.zeros(len(keys), bool)
-        return np.asarray(retired.take(retired.searchsorted(keys), mode="clip") == keys)
+    def find_block_members(self, samples: NDArray[np.void]) -> Booleans:
+        """Mark the `samples` that were ever in a complete block."""
+        return np.asarray(self.block_log.find_first_indices(_get_member_keys(samples)) >= 0)
 
     def take_index(self) -> tuple[dict[int, Sample], BlockIndex]:
         """Return the samples by key, and their blocks. The caller may change both."""
         with contextlib.suppress(IndexError):
             return self._spare_indexes.pop()
-        samples = [Sample(*fields) for fields in self.samples[_FIELD_NAMES].tolist()]
-        blocks = BlockIndex(samples, self.block_count, _MAX_EXTENSION_RATIO * WINDOW_SIZE)
+        samples = _create_objects(self.samples, self.memberships.blocks)
+        max_extension = _MAX_EXTENSION_RATIO * WINDOW_SIZE
+        blocks = BlockIndex(samples, self.vacancies, self.block_log.length, max_extension)
         return {sample.key: sample for sample in samples}, blocks
+
+    @cached_property
+    def memberships(self) -> Memberships:
+        return find_memberships(self.block_log, _get_member_keys(self.samples))
 
     @cached_property
     def is_faulty(self) -> Booleans:
@@ -241,7 +260,10 @@ class _Editor:
     def __init__(self, store: SampleStore) -> None:
         self._store, self.changed_count = store, 0
         self._samples, self._blocks = store.take_index()
+        self._changed_samples = set[Sample]()
         self._removed_indices: list[int] = []
+        # The new key of each member of a block whose key has changed.
+        self._new_keys: dict[int, int] = {}
         self._entries: list[int] = []
         self._added_count, self._correction_count = store.added_count, store.correction_count
         self._run = store.last_run
@@ -250,17 +272,24 @@ class _Editor:
 
     def apply_labels(self, new: NDArray[np.void]) -> SampleStore:
         """`new` has distinct keys."""
-        store, samples = self._store, [Sample(*fields) for fields in new[_FIELD_NAMES].tolist()]
+        store = self._store
         is_coarse = find_coarse_rows(new["features"])
         is_coarse[is_coarse] = ~_find_identified(new[is_coarse])
         logged_labels = self._find_logged_labels(new, is_coarse)
-        is_known = (logged_labels != NO_LABEL) | store.find_retired_keys(new["key"])
+        samples = _create_objects(new, self._find_blocks(new, is_coarse))
+        # Such a row may be an evicted sample that had another key.
+        is_withheld = is_coarse & ~np.isin(logged_labels, (NO_LABEL, WITHDRAWN))
+        is_withheld[is_withheld] = (
+            store.find_logged_labels(new["key"][is_withheld], new["digest"][is_withheld])
+            == NO_LABEL
+        )
         is_learned = (logged_labels == new["label"]) | (logged_labels >= MIN_UNKNOWN_LABEL)
         equal_rows = defaultdict[int, list[Sample]](list)
         for sample in self._samples.values() if is_coarse.any() else ():
             equal_rows[sample.digest].append(sample)
         # Corrections go first, so that no new sample evicts one under its old label.
         is_new = ~is_learned & (new["label"] != NO_LABEL)
+        is_new |= (logged_labels == NO_LABEL) & (new["queue"] != NO_LABEL)
         for index, sample in enumerate(samples):
             if existing := self._samples.get(sample.key):
                 _require_same_rows(existing.digest == sample.digest)
@@ -271,12 +300,22 @@ class _Editor:
                 continue
             is_new[index] = False
         for index in np.flatnonzero(is_new).tolist():
-            if is_known[index]:
-                samples[index].exposure = LATER_BLOCK
-            self._add_sample(samples[index])
+            self._add_sample(samples[index], is_withheld[index])
         is_added = np.array([self._samples.get(item.key) is item for item in samples], bool)
         new_indices = [sample.index for sample in itertools.compress(samples, is_added)]
         return self._create_store(new, is_added, new_indices)
+
+    def _find_blocks(self, new: NDArray[np.void], is_coarse: Booleans) -> Integers:
+        """Return the block that each of `new` was in, also under its key of version 0.3.1."""
+        log = self._store.block_log
+        blocks = find_memberships(log, _get_member_keys(new)).blocks
+        indices = np.flatnonzero(is_coarse & (blocks == NO_BLOCK) & self._is_wide)
+        keys = new["key"][indices]
+        released_keys = compute_released_keys(keys, new["digest"][indices])
+        blocks[indices] = find_memberships(log, released_keys).blocks
+        is_found = blocks[indices] != NO_BLOCK
+        self._new_keys.update(_zip_fields(released_keys[is_found], keys[is_found]))
+        return blocks
 
     def _find_logged_labels(self, new: NDArray[np.void], is_coarse: Booleans) -> Integers:
         """A coarse row may lack its time, here or in the log, unless it is newer than all."""
@@ -298,7 +337,8 @@ class _Editor:
             return [old for old in equal_rows[new.digest] if old.key in self._samples]
         if untimed := self._samples.pop(new.digest, None):
             # The first row with a time claims the sample, so equal later rows are new ones.
-            untimed.key, untimed.time = new.key, new.time
+            self._blocks.set_key(untimed, new.key)
+            untimed.time, self._new_keys[new.digest] = new.time, new.key
             self._samples[new.key] = untimed
             self._entries += new.digest | WITHDRAWN, new.key | untimed.label
             self._correction_count += 1
@@ -321,7 +361,7 @@ class _Editor:
             if sample.label != old_label:
                 continue
             sample.is_direct = new.is_direct
-            self._blocks.changed_samples.add(sample)
+            self._changed_samples.add(sample)
             if not new.is_direct and sample.time != new.time:
                 # An import finds the sample by the time of its recorded row from now on.
                 sample.time = new.time
@@ -330,43 +370,48 @@ class _Editor:
                 self._change_label(sample, new.label)
 
     def _change_label(self, sample: Sample, label: int) -> None:
-        self._blocks.remove_sample(sample)
+        self._blocks.set_label(sample, label)
         if label == NO_LABEL:
             self._remove_sample(sample)
-        else:
-            sample.label = label
-            self._blocks.add_sample(sample)
         self._entries.append(sample.key | (WITHDRAWN if label == NO_LABEL else label))
         self._correction_count += 1
         self.changed_count += 1
 
-    def _add_sample(self, sample: Sample) -> None:
+    def _add_sample(self, sample: Sample, is_withheld: bool) -> None:
         """A stuck sensor's row enters only the log, so that it is also ignored in a replay."""
-        self._entries.append(sample.key | sample.label)
+        self._entries.append(sample.key | (WITHDRAWN if sample.label == NO_LABEL else sample.label))
         digest, length, empty_length = self._run
         if digest != sample.digest:
             length = empty_length = 0
-        self._run = RowRun(sample.digest, length + 1, empty_length + (sample.label == 0))
+        self._run = RowRun(sample.digest, length + 1, empty_length + (sample.queue == 0))
         max_length = _MAX_WIDE_RUN_LENGTH if self._is_wide else _MAX_NARROW_RUN_LENGTH
-        if (length if sample.label else empty_length) >= max_length:
+        if (length if sample.queue else empty_length) >= max_length:
             return
         sample.index, self._added_count = self._added_count, self._added_count + 1
-        self._samples[sample.key] = sample
-        self._blocks.add_sample(sample)
-        self.changed_count += 1
-        if len(self._samples) > WINDOW_SIZE:
+        label, sample.label = sample.label, sample.queue
+        if is_withheld and sample.block == NO_BLOCK:
+            self._blocks.withhold_sample(sample)
+        else:
+            self._blocks.add_sample(sample)
+        if label != sample.label:
+            self._blocks.set_label(sample, label)
+        if label != NO_LABEL:
+            self._samples[sample.key] = sample
+            self._changed_samples.add(sample)
+            self.changed_count += 1
+        while len(self._samples) > WINDOW_SIZE:
             for evicted in self._blocks.evict_samples():
                 self._remove_sample(evicted)
 
     def _remove_sample(self, sample: Sample) -> None:
         del self._samples[sample.key]
-        self._blocks.changed_samples.discard(sample)
+        self._changed_samples.discard(sample)
         self._removed_indices.append(sample.index)
 
     def _create_store(
         self, new: NDArray[np.void], is_added: Booleans, new_indices: list[int]
     ) -> SampleStore:
-        store, changed = self._store, self._blocks.changed_samples
+        store, changed = self._store, self._changed_samples
         is_retained = ~np.isin(store.samples["index"], self._removed_indices)
         samples = concatenate_selected(store.samples, new, np.append(is_retained, is_added))
         samples["index"][len(samples) - len(new_indices) :] = new_indices
@@ -374,22 +419,30 @@ class _Editor:
         indices = samples["index"].searchsorted(fields["index"])
         for name in _FIELD_NAMES:
             samples[name][indices] = fields[name]
-        changed.clear()
         # Without new rows, the samples come from another version or have other columns.
         rows = (new if len(new) else samples)["features"]
         needs_secret = not store.secret and find_guessable_rows(rows).any()
         result = SampleStore(
             samples,
             store.log.append_entries(np.array(self._entries, np.int64)),
-            store.retired_keys,
+            rename_members(self._blocks.flush_blocks(store.block_log), self._new_keys),
+            self._blocks.export_vacancies(),
             secrets.token_bytes(_SECRET_SIZE_BYTES) if needs_secret else store.secret,
             self._added_count,
-            self._blocks.block_count,
             self._correction_count,
             self._run,
         )
         result._spare_indexes.append((self._samples, self._blocks))
         return result
+
+
+def _create_objects(samples: NDArray[np.void], blocks: Integers) -> list[Sample]:
+    pairs = zip(samples[_FIELD_NAMES].tolist(), blocks.tolist(), strict=True)
+    return [Sample(*(*fields, block)) for fields, block in pairs]
+
+
+def _get_member_keys(samples: NDArray[np.void]) -> Integers:
+    return compute_member_keys(samples["key"], samples["digest"])
 
 
 def _find_identified(samples: NDArray[np.void]) -> Booleans:

@@ -14,7 +14,7 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.archive import Arrays, add_prefix, select_prefix
 from protoblend.site.encoder import Encoder, FeatureEncoder, MissingEncoder
 from protoblend.site.model.arrays import ClassMeans, Floats
-from protoblend.site.model.blocks import validate_blocks
+from protoblend.site.model.block_log import validate_entries
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.label_log import LabelLog, LogChunk
 from protoblend.site.model.parameters import Parameters
@@ -73,8 +73,8 @@ def export_arrays(state: ModelState) -> Arrays:
         | _export_history(state.history)
         | _export_mean(state.shared_mean)
         | {"samples": state.window.samples, "digests": state.window.log.to_array()}
-        | {"retired": state.window.retired_keys, "rows": np.concatenate(state.unlabelled[:2])}
-        | {"means": state.unlabelled.means}
+        | {"blocks": state.window.block_log.to_array()}
+        | {"rows": np.concatenate(state.unlabelled[:2]), "means": state.unlabelled.means}
     )
 
 
@@ -132,14 +132,13 @@ class StateRecords(Mapping[str, bytes]):
                 _ENCODER_RECORDS[encoder] = _encode_part("encoder", arrays, zipfile.ZIP_DEFLATED)
             parts.append(_ENCODER_RECORDS[encoder])
         self._values: dict[str, bytes | LogChunk | NDArray[np.generic]] = dict(parts)
-        samples, retired = state.window.samples, state.window.retired_keys
-        self._add_table("samples", samples, state.window.compute_versions())
+        self._add_table("samples", state.window.samples, state.window.compute_versions())
         for name, rows in zip(("rows", "rows", "means"), state.unlabelled[:3], strict=True):
             checksums = rows["features"].view("<u4").sum(1, np.int64)
             self._add_table(f"unlabelled/{name}", rows, checksums)
-        for chunk in state.window.log.chunks:
-            self._values[f"digests/{chunk.start:012x}-{chunk.checksum:x}"] = chunk
-        self._values[f"retired/{retired.view(np.uint64).sum():x}"] = retired
+        for name, log in ("digests", state.window.log), ("blocks", state.window.block_log):
+            for chunk in log.chunks:
+                self._values[f"{name}/{chunk.start:012x}-{chunk.checksum:x}"] = chunk
 
     def _add_table(self, name: str, table: NDArray[np.void], versions: NDArray[np.int64]) -> None:
         """Add a record for each row of `table`."""
@@ -164,7 +163,8 @@ class StateRecords(Mapping[str, bytes]):
 
 def import_records(records: Mapping[str, bytes], encoder: FeatureEncoder | None) -> ModelState:
     """Invert `StateRecords`. Raises `ValueError` if records are corrupt or missing."""
-    tables = {name: bytearray() for name in ("samples", "digests", "retired", "rows", "means")}
+    names = "samples", "digests", "blocks", "retired", "rows", "means"
+    tables = {name: bytearray() for name in names}
     arrays: Arrays = {}
     try:
         for key in sorted(records):
@@ -211,9 +211,10 @@ def _export_header(state: ModelState) -> Arrays:
 
 
 def _export_lengths(window: SampleStore) -> Arrays:
-    lengths = len(window.samples), window.log.length, len(window.retired_keys)
-    counts = window.added_count, window.block_count, window.correction_count
-    return {
+    lengths = len(window.samples), window.log.length, window.block_log.length
+    counts = window.added_count, window.correction_count
+    arrays: Arrays = {"vacancies": window.vacancies} if len(window.vacancies) else {}
+    return arrays | {
         "lengths": np.array([*lengths, *counts, *window.last_run], np.int64),
         "secret": np.frombuffer(window.secret, np.uint8),
     }
@@ -226,16 +227,21 @@ def _import_window(arrays: Arrays, feature_count: int) -> SampleStore:
         arrays["samples"].view(create_dtype(feature_count)),
         arrays["lengths"].tolist(),
     )
-    entries, retired = arrays["digests"].view("<i8"), arrays["retired"].view("<i8")
-    if [len(samples), len(entries), len(retired)] != lengths[:3]:
+    entries = arrays["digests"].view("<i8")
+    block_entries = arrays["retired" if is_released else "blocks"].view("<i8")
+    if [len(samples), len(entries), len(block_entries)] != lengths[:3]:
         raise ValueError("samples are missing")
     if is_released:
-        return upgrade_samples(samples, entries, retired)
-    added_count, block_count, correction_count, *run = lengths[3:]
-    validate_blocks(samples, block_count)
-    log, secret = LabelLog().append_entries(entries), arrays["secret"].tobytes()
-    counts = added_count, block_count, correction_count
-    return SampleStore(samples, log, retired, secret, *counts, RowRun(*run))
+        return upgrade_samples(samples, entries, block_entries)
+    validate_entries(block_entries)
+    vacancies = arrays.get("vacancies", entries[:0]).reshape(-1, 4)
+    labels = np.concatenate([samples["label"], samples["queue"], vacancies[:, -1]])
+    if not np.isin(labels, range(CLASS_COUNT)).all():
+        raise ValueError("the samples have invalid labels")
+    added_count, correction_count, *run = lengths[3:]
+    logs = LabelLog().append_entries(entries), LabelLog().append_entries(block_entries)
+    secret, counts = arrays["secret"].tobytes(), (added_count, correction_count)
+    return SampleStore(samples, *logs, vacancies, secret, *counts, RowRun(*run))
 
 
 def _export_stream(state: ModelState) -> Arrays:

@@ -9,12 +9,13 @@ import glob
 import logging
 import time
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
 from protoblend.site.labels import NO_LABEL
-from protoblend.site.model.blocks import FIRST_BLOCK, LATER_BLOCK
+from protoblend.site.model.block_log import merge_block_logs
 from protoblend.site.model.label_log import LABEL_BITS
 from protoblend.site.model.samples import select_columns
 from protoblend.site.state.content import SiteContent
@@ -75,10 +76,11 @@ def _merge_samples(content: SiteContent, other: SiteContent, loaded_digests: byt
     # The other state may have started as a copy of this one, before corrections or a reset.
     is_loaded = is_new & np.isin(digests, np.frombuffer(loaded_digests, "<i8"))
     is_added = store.log.find_labels(samples["key"]) != NO_LABEL
-    is_retired = ~is_added & store.find_retired_keys(samples["key"])
+    is_retired = ~is_added & store.find_block_members(samples)
     is_new &= ~(is_loaded & (is_added | is_retired[is_loaded].any()))
     samples["is_direct"] = True
-    samples["exposure"] = LATER_BLOCK if other.upload and other.upload.classes else FIRST_BLOCK
+    other_blocks = other.model.sample_store.select_features(np.array(indices), ()).block_log
+    store = replace(store, block_log=merge_block_logs(store.block_log, other_blocks))
     content.model.sample_store = store.set_labels(samples[is_new])[0]
     merged_digests = merged_digests[~np.isin(merged_digests >> LABEL_BITS, digests >> LABEL_BITS)]
     content.merged_digests = np.append(merged_digests, digests).astype("<i8").tobytes()

@@ -14,7 +14,6 @@ from protoblend.errors import ExpectedError
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site.agent import runner
-from protoblend.site.model.blocks import LATER_BLOCK
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import (
     FEATURE_COUNT,
@@ -149,15 +148,15 @@ async def test_reset_forgets_the_labels_and_their_blend(cluster, call_agent, tmp
     assert parse_counts(await call_agent(format_rows(FEATURES), state="restored")) == COUNTS
 
 
-async def test_labels_fed_again_after_a_reset_get_more_noise(cluster, call_agent, tmp_path):
+@pytest.mark.usefixtures("disable_noise")
+async def test_labels_fed_again_after_a_reset_form_no_new_block(cluster, call_agent, tmp_path):
     await call_agent(TRAINING_TEXT)
     cluster.close_round()
     create_app()(["site", "reset", "--state", str(tmp_path / "state")], standalone_mode=False)
     await call_agent(format_rows(TRAINING_FEATURES[1:], LABELS[1:]))
     upload = get_latest_upload(cluster)
     assert upload.sample_counts == (6, 9, 9, 9, 9)
-    with SiteStore(tmp_path / "state") as store:
-        assert set(store.model.sample_store.samples["exposure"]) == {LATER_BLOCK}
+    np.testing.assert_allclose(upload.get_prototypes()[0], TRAINING_FEATURES[3:9].mean(0), 1e-4)
 
 
 async def test_reset_that_keeps_labels_joins_a_new_cluster(cluster, call_agent, tmp_path):

@@ -10,7 +10,6 @@ import pytest
 
 from protoblend import AuthenticationError, StateError
 from protoblend.site.model import estimator
-from protoblend.site.model.blocks import find_complete_blocks
 from protoblend.site.state.record_log import FILE_NAMES
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
@@ -60,12 +59,15 @@ def record_blocks(monkeypatch):
     blocks, compute_prototypes = {}, estimator.compute_prototypes
 
     def compute_and_record(store, encoder):
-        prototypes, samples = compute_prototypes(store, encoder), store.samples
-        samples = samples[find_complete_blocks(samples["block"], samples["digest"])]
+        prototypes, is_published = (
+            compute_prototypes(store, encoder),
+            store.find_published_samples(),
+        )
+        samples, ids = store.samples[is_published], store.memberships.blocks[is_published]
         for label, mean in zip(prototypes.labels, prototypes.means, strict=True):
             blocks[mean.astype("<f4").tobytes()] = {
-                frozenset(map(bytes, samples["features"][samples["block"] == block]))
-                for block in samples["block"][samples["label"] == label]
+                frozenset(map(bytes, samples["features"][ids == block]))
+                for block in ids[samples["label"] == label]
             }
         return prototypes
 

@@ -6,7 +6,7 @@ import pytest
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model import samples
 from protoblend.site.model.estimator import SiteModel
-from tests.support.samples import select_published
+from tests.support.samples import compute_max_leverage, select_published
 
 SAMPLE_COUNT = 150
 # With one-hot features, a prototype shows the weight of every sample in it.
@@ -26,6 +26,7 @@ def test_changing_three_samples_between_uploads_is_not_enough():
 
 
 @pytest.mark.parametrize("seed", range(5))
+@pytest.mark.usefixtures("disable_noise")
 def test_no_combination_of_uploads_isolates_a_sample(seed, tmp_path, monkeypatch):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 40)
     rng = np.random.default_rng(seed)
@@ -79,13 +80,110 @@ def test_evicted_sample_is_still_recognized_after_a_restart(monkeypatch):
     assert restored.add_samples(ONE_HOT, np.zeros(SAMPLE_COUNT)) == 0
 
 
-def test_corrected_sample_and_the_rest_of_its_block_join_new_blocks():
+@pytest.mark.usefixtures("disable_noise")
+@pytest.mark.parametrize("window_size", [20, 2048])
+@pytest.mark.parametrize("seed", range(3))
+def test_no_combination_of_uploads_isolates_a_sample_across_resets(seed, window_size, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
+    rng = np.random.default_rng(seed)
+    labels, encoder = rng.choice(2, 40), create_encoder(SAMPLE_COUNT)
+    model, prototypes = SiteModel(encoder), []
+    for start in rng.integers(15, size=8):
+        for rows in np.array_split(np.arange(start, start + 25), 6):
+            # Some labels differ from those before the reset.
+            model.add_samples(ONE_HOT[rows], labels[rows] ^ (rng.random(len(rows)) < 0.1))
+            prototypes += list(model.build_upload().get_prototypes())
+        model = SiteModel.from_records(model.create_successor(encoder).export_records())
+    assert len(prototypes) > 20
+    assert count_recoverable_samples(prototypes) == 0
+
+
+@pytest.mark.usefixtures("disable_noise")
+@pytest.mark.parametrize("seed", range(3))
+def test_no_sequence_of_corrections_isolates_a_sample(seed, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 40)
+    rng, model, prototypes = (
+        np.random.default_rng(seed),
+        SiteModel(create_encoder(SAMPLE_COUNT)),
+        [],
+    )
+    for start in rng.integers(70, size=60):
+        rows = ONE_HOT[start : start + rng.integers(1, 12)]
+        model.set_labels(rows, np.full(len(rows), rng.integers(-1, 3)))
+        prototypes += list(model.build_upload().get_prototypes())
+    assert len(prototypes) > 40
+    assert count_recoverable_samples(prototypes) == 0
+
+
+def test_samples_added_again_after_a_reset_are_published_in_their_previous_blocks():
     model = SiteModel(create_encoder(SAMPLE_COUNT))
-    model.add_samples(ONE_HOT[:9], [1, 1, 1, 1, 1, 1, 1, 4, 4])
+    model.add_samples(ONE_HOT[:7], np.zeros(7))
+    model = model.create_successor(model.encoder)
+    assert model.add_samples(ONE_HOT[8:0:-1], np.zeros(8)) == len(model.get_samples()[1]) == 8
+    assert model.build_upload().get_prototypes()[0].nonzero()[0].tolist() == [3, 4, 5, 6, 7, 8]
+    model = model.select_features(range(20))
+    assert model.build_upload().get_prototypes()[0].nonzero()[0].tolist() == [3, 4, 5, 6, 7, 8]
+
+
+def test_block_whose_labels_differ_after_a_correction_is_not_published():
+    model = SiteModel(create_encoder(SAMPLE_COUNT))
+    model.add_samples(ONE_HOT[:8], [1, 1, 1, 1, 1, 1, 4, 4])
     assert model.add_samples(ONE_HOT[:1], [4]) == 1
     upload = model.build_upload()
-    assert (upload.classes, upload.sample_counts) == ((1, 4), (6, 3))
-    assert upload.get_prototypes()[1].nonzero()[0].tolist() == [0, 7, 8]
+    assert (upload.classes, upload.sample_counts) == ((1,), (3,))
+    assert not upload.get_prototypes()[0, :3].any()
+
+
+@pytest.mark.usefixtures("disable_noise")
+@pytest.mark.parametrize("window_size", [20, 2048])
+@pytest.mark.parametrize("key", ["values", "times", "ids"])
+@pytest.mark.parametrize("seed", range(2))
+def test_no_sequence_of_calls_splits_a_block(seed, key, window_size, monkeypatch):
+    """Corrections, withdrawals, resets, restarts and removed columns, with 30 coarse columns."""
+    monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
+    random, rows = np.random.default_rng(seed), np.eye(30, 32) / (3 if key == "values" else 1)
+    model, prototypes = SiteModel(create_encoder(32)), []
+    for step in range(120):
+        indices = (random.integers(30) + np.arange(random.integers(1, 12))) % 30
+        labels = np.where(random.random(len(indices)) < 0.1, -1, random.integers(2))
+        options = {key: indices} if key != "values" else {}
+        model.set_labels(rows[indices, : model.encoder.feature_count], labels, **options)
+        prototypes += list(model.build_upload().get_prototypes()[:, :30])
+        if random.random() < 0.1:
+            model = model.create_successor(model.encoder)
+        if random.random() < 0.3:
+            model = SiteModel.from_records(model.export_records())
+        if step == 60:
+            model = model.select_features(range(31), zip(range(30), rows.astype("f4"), strict=True))
+        if step == 60 and key == "ids":
+            # Only samples in the window are recognized by their identifier with other columns.
+            break
+    assert len(prototypes) > 20
+    assert compute_max_leverage(prototypes) < 1 / 3 + 1e-3
+
+
+@pytest.mark.usefixtures("disable_noise")
+@pytest.mark.parametrize("seed", range(5))
+def test_blocks_do_not_depend_on_how_calls_split_corrections(seed):
+    """A site restores an older state, and reads the same labels again in other batches."""
+    random, prototypes = np.random.default_rng(seed), []
+    indices = np.arange(200) // 2 + random.integers(5, size=200)
+    labels = random.choice([-1, 0, 1], 200, p=[0.1, 0.8, 0.1])
+    for call_count in 1, 7, 70, 200:
+        model = SiteModel(create_encoder(SAMPLE_COUNT))
+        for batch in np.array_split(np.arange(200), call_count):
+            model.set_labels(ONE_HOT[indices[batch]], labels[batch])
+            prototypes += list(model.build_upload().get_prototypes())
+            model = SiteModel.from_records(model.export_records())
+    assert 0.3 < compute_max_leverage(prototypes) < 1 / 3 + 1e-3
+
+
+def test_identifiers_that_name_other_rows_after_a_reset_form_new_blocks():
+    model = SiteModel(create_encoder(SAMPLE_COUNT))
+    model.add_samples(ONE_HOT[:6], [1, 2] * 3, ids=range(6))
+    model = model.create_successor(model.encoder)
+    model.add_samples(ONE_HOT[6:12], [1, 1, 1, 2, 2, 2], ids=range(6))
+    assert model.build_upload().sample_counts == (3, 3)
 
 
 @pytest.mark.parametrize("call_count", [1, 3])
@@ -100,14 +198,16 @@ def test_label_that_is_corrected_back_holds_and_is_published(call_count):
 
 @pytest.mark.parametrize("window_size", [20, 2048])
 @pytest.mark.parametrize("key", ["values", "times", "ids"])
-def test_samples_follow_the_reference_model(monkeypatch, key, window_size):
-    """Each key is at most one sample, with its latest label, and almost all are published."""
+@pytest.mark.parametrize("has_corrections", [False, True])
+def test_samples_follow_the_reference_model(monkeypatch, has_corrections, key, window_size):
+    """Each key is at most one sample, with its latest label. Only corrections withhold any."""
     monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
     random, model, labels = np.random.default_rng(0), SiteModel(create_encoder(3)), {}
     rows = random.normal(0, 1, (80, 3)).round(6 if key == "values" else 0)
     for _ in range(60):
         indices = random.integers(80, size=random.integers(1, 12))
         new = dict(zip(indices.tolist(), random.integers(3, size=len(indices)), strict=True))
+        new = new if has_corrections else {index: index % 3 for index in new}
         # Only times make the samples' order known to this test.
         times = indices + 1000 * (key != "times") * random.integers(9)
         options = {"ids": indices} if key == "ids" else {}
@@ -123,19 +223,22 @@ def test_samples_follow_the_reference_model(monkeypatch, key, window_size):
         assert len(set(retained)) == len(retained) >= min(len(labels), window_size - 6)
         assert retained_labels.tolist() == [labels[index] for index in retained]
         assert np.array_equal(features, rows[retained].astype(np.float32))
-        waiting = ~np.isin(retained_times, select_published(model)["time"])
-        for label in range(3):
-            assert len(np.unique(features[waiting & (retained_labels == label)] + 0, axis=0)) < 3
+        if not has_corrections:
+            waiting = ~np.isin(retained_times, select_published(model)["time"])
+            for label in range(3):
+                assert (
+                    len(np.unique(features[waiting & (retained_labels == label)] + 0, axis=0)) < 3
+                )
 
 
 def test_class_of_a_corrected_sample_decides_its_eviction(monkeypatch):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
     model, rows = SiteModel(create_encoder(8)), np.random.default_rng(0).normal(size=(630, 8))
     model.add_samples(rows[:30], 30 * [3])
-    model.set_labels(rows[:30], 10 * [3, 18, -1])
+    model.set_labels(rows[:30], np.repeat([3, 18, -1, 18, 3, 18, -1, 3, -1, 3], 3))
     model.add_samples(rows[30:], 600 * [3])
     upload = model.build_upload()
-    assert (upload.classes, upload.sample_counts) == ((3, 18), (48, 9))
+    assert (upload.classes, upload.sample_counts) == ((3, 18), (51, 9))
 
 
 @pytest.mark.parametrize("sample_count", [3, 6, 60])

@@ -8,10 +8,15 @@ import pytest
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model import samples
 from protoblend.site.model.shared_mean import DAY_SECONDS
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.samples import Observer
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
+
+
+def expect_leak(reason):
+    return pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=reason)
 
 
 def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
@@ -53,17 +58,18 @@ def create_observer(seed, row_count=24):
 
 @pytest.mark.parametrize("window_size", [15, 2048])
 @pytest.mark.parametrize("event", ["correction", "reset"])
-def test_corrections_and_resets_reveal_no_sample(monkeypatch, event, window_size):
+def test_corrections_and_resets_reveal_no_more_than_one_block(monkeypatch, event, window_size):
     monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
     (observer, model), random = create_observer(0), np.random.default_rng(1)
     for step in range(25):
         if event == "reset" and step % 3 == 0:
             model = SiteModel.from_records(model.create_successor(model.encoder).export_records())
-        rows = observer.rows[random.choice(24, 6, replace=False)]
-        model.set_labels(rows, random.integers(-(event == "correction"), 2, 6))
+        rows = observer.rows[random.integers(16) :][:9]
+        model.set_labels(rows, np.full(9, random.integers(-(event == "correction"), 2)))
         observer.observe_upload(model)
-    assert len(observer.sums) > 25
-    assert observer.compute_min_error() > 0.4
+    assert len(observer.sums) > 20
+    # The exact mean of a block has the error 0.82, with a standard error of 0.03.
+    assert observer.compute_min_error() > 0.75
 
 
 def test_repeated_deletions_do_not_average_the_noise_out():
@@ -75,17 +81,88 @@ def test_repeated_deletions_do_not_average_the_noise_out():
     assert observer.compute_min_error() > 0.4
 
 
-def test_resets_do_not_reveal_what_correlated_features_have_in_common():
+def compute_recovery_errors(rows, create_model, repeat_count=1, decode=lambda row: row):
+    """Publish each three of the four `rows` from a new state, and solve for the rows."""
+    sums = np.zeros(rows.shape)
+    for index in repeat_count * [*range(4)]:
+        model = create_model()
+        model.add_samples(np.delete(rows, index, 0), [1] * 3)
+        sums[index] += 3 * decode(model.build_upload().get_prototypes()[0]) / repeat_count
+    return sums.sum(axis=0) / 3 - sums - rows
+
+
+@expect_leak("common_factor_after_deletions: independent noise averages out over features")
+def test_deletions_do_not_reveal_what_correlated_features_have_in_common():
     random, errors = np.random.default_rng(0), []
     for _ in range(20):
         rows = random.normal(0, 0.95, (4, 1)) + random.normal(0, 0.3, (4, 100))
-        model, sums = SiteModel(create_encoder(100)), []
-        for index in range(4):
-            model.add_samples(np.delete(rows, index, 0), [1] * 3)
-            sums.append(3 * model.build_upload().get_prototypes()[0])
-            model = model.create_successor(model.encoder)
-        errors.append((sum(sums) / 3 - np.array(sums) - rows).mean(axis=1))
-    assert np.sqrt(np.square(errors).mean()) > 0.35
+        errors.append(compute_recovery_errors(rows, lambda: SiteModel(create_encoder(100))).mean(1))
+    with check_promise():
+        assert np.sqrt(np.square(errors).mean()) > 0.35
+
+
+@expect_leak("integer_rows_after_deletions: each new state has a new secret, and so new noise")
+def test_repeated_deletions_do_not_reveal_integer_rows():
+    rows = np.random.default_rng(0).normal(0, 10, (4, 64)).round()
+    errors = compute_recovery_errors(rows, lambda: SiteModel(create_encoder(64)), 25)
+    with check_promise():
+        assert errors.std() > 3.5
+
+
+class ProjectionEncoder:
+    space, feature_count, dimension = "projection", 8, 512
+    weights = np.random.default_rng(0).normal(size=(8, 512))
+
+    def encode(self, features):
+        return features @ self.weights
+
+
+@expect_leak("wide_embedding_after_deletions: noise averages out over a custom encoder's output")
+def test_deletions_do_not_reveal_the_rows_of_a_wide_custom_embedding():
+    rows, encoder = np.random.default_rng(1).normal(size=(4, 8)), ProjectionEncoder()
+    inverse = np.linalg.pinv(encoder.weights)
+    errors = compute_recovery_errors(rows, lambda: SiteModel(encoder), 1, lambda row: row @ inverse)
+    with check_promise():
+        assert errors.std() > 0.35
+
+
+@expect_leak("rerounded_rows_after_resets: another rounding is another row, with other noise")
+def test_many_roundings_after_resets_do_not_reveal_a_sample():
+    random, model = np.random.default_rng(0), SiteModel(create_encoder(64))
+    rows, sums = random.normal(size=(4, 64)), np.zeros((4, 64))
+    for index in 25 * [*range(4)]:
+        model = model.create_successor(model.encoder)
+        model.add_samples(np.delete(rows, index, 0) + random.normal(0, 1e-4, (3, 64)), [1] * 3)
+        sums[index] += 3 * model.build_upload().get_prototypes()[0] / 25
+    with check_promise():
+        assert np.std(sums.sum(axis=0) / 3 - sums - rows) > 0.35
+
+
+@expect_leak("shifted_integer_rows: equal rows with other times are new samples, with new noise")
+def test_replays_of_integer_rows_with_other_times_do_not_reveal_a_sample():
+    rows, sums = np.random.default_rng(0).normal(0, 10, (4, 32)).round(), np.zeros((4, 32))
+    model, total = SiteModel(create_encoder(32)), 0
+    for step in range(100):
+        model.add_samples(np.delete(rows, step % 4, 0), [1] * 3, 1000.5 * step + np.arange(3))
+        upload, previous_total = model.build_upload(), total
+        total = upload.sample_counts[0] * upload.get_prototypes()[0].astype(np.float64)
+        sums[step % 4] += (total - previous_total) / 25
+    with check_promise():
+        assert np.std(sums.sum(axis=0) / 3 - sums - rows) > 3.5
+
+
+@expect_leak("constant_feature_has_no_noise: only then is the mean of integer rows an integer")
+def test_upload_does_not_show_which_integer_features_a_block_shares():
+    rows, model = (
+        np.random.default_rng(0).normal(size=(3, 512)).round(),
+        SiteModel(create_encoder(512)),
+    )
+    model.add_samples(rows, [1] * 3)
+    [prototype] = model.build_upload().get_prototypes()
+    is_integer = prototype == prototype.round()
+    with check_promise():
+        # That share is 0.3 for the exact mean.
+        assert not is_integer.any() or (rows == prototype).all(axis=0)[is_integer].mean() < 0.5
 
 
 def test_noise_cannot_be_projected_out_of_a_wide_embedding():
@@ -171,10 +248,19 @@ def test_noise_is_small_and_stays_through_restarts_and_new_samples(tmp_path):
 
 
 def test_samples_that_are_added_again_after_deletions_of_the_state_cannot_be_isolated():
-    rows, encoder, sums = np.random.default_rng(1).normal(size=(4, 8)), create_encoder(8), []
-    for index in range(4):
-        model = SiteModel(encoder)
-        model.add_samples(np.delete(rows, index, 0), [1] * 3)
-        sums.append(3 * model.build_upload().get_prototypes()[0])
-    error = np.abs(sum(sums) / 3 - np.array(sums) - rows).max()
-    assert error > 0.5
+    rows = np.random.default_rng(1).normal(size=(4, 8))
+    assert np.abs(compute_recovery_errors(rows, lambda: SiteModel(create_encoder(8)))).max() > 0.5
+
+
+def test_noise_of_a_block_is_small_and_stays_through_restarts_and_resets():
+    rows, encoder = np.random.default_rng(0).normal(size=(33, 64)), create_encoder(64)
+    model, prototypes = SiteModel(encoder), []
+    model.add_samples(rows[30:], [1] * 3)
+    for step in 1, -1, 1:
+        model = model.create_successor(encoder)
+        model.add_samples(rows[:30][::step], [1] * 30)
+        model = SiteModel.from_records(model.export_records())
+        prototypes.append(model.build_upload().get_prototypes()[0])
+    assert np.ptp(prototypes, axis=0).max() < 1e-6
+    # The standard error of the mean is 0.18.
+    assert 0.05 < np.std(prototypes[0] - rows[:30].mean(axis=0)) < 0.15

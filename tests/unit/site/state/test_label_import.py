@@ -436,7 +436,7 @@ def test_evicted_samples_from_0_3_0_are_replaced_only_by_a_correction(
         assert result.changed_sample_count == expected_count
 
 
-def test_correction_restores_and_publishes_evicted_samples(tmp_path, monkeypatch):
+def test_correction_restores_evicted_samples_in_their_blocks(tmp_path, monkeypatch):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
     span = START, START + 40 * 3600
     times = list(range(*span, STEP_SECONDS))
@@ -448,7 +448,8 @@ def test_correction_restores_and_publishes_evicted_samples(tmp_path, monkeypatch
     with open_store(tmp_path) as store:
         labels = get_labels(store)
         assert [seconds for seconds in labels if labels[seconds] == 18] == times[1:11]
-        assert np.count_nonzero(select_published(store.model)["label"] == 18) == 9
+        published = select_published(store.model)
+        assert published["time"][published["label"] == 18].tolist() == times[3:9]
         assert add_labels(store, periods, "staff").changed_sample_count == 0
 
 

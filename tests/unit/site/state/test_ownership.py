@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 
 from protoblend import SiteClient, StateError, create_encoder
-from protoblend.site.model.blocks import FIRST_BLOCK, LATER_BLOCK
 from protoblend.site.state.record_log import FILE_NAMES
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features
@@ -93,7 +92,10 @@ async def test_full_row_buffer_is_not_written_into_a_copied_state(
     assert read_files(directory) == files
 
 
-async def test_merged_samples_that_were_published_get_more_noise(cluster, create_site, tmp_path):
+@pytest.mark.usefixtures("disable_noise")
+async def test_merged_samples_are_published_only_in_the_blocks_that_they_had(
+    cluster, create_site, tmp_path
+):
     directory, rows = tmp_path / "state", np.eye(8)
     with create_site(state_directory=tmp_path / "volume") as site:
         site.add_samples(rows[:1], [1])
@@ -106,11 +108,8 @@ async def test_merged_samples_that_were_published_get_more_noise(cluster, create
     cluster.close_round()
     with create_site(state_directory=directory) as site:
         await asyncio.to_thread(site.send_upload)
-    with SiteStore(directory) as store:
-        assert store.model.sample_store.samples["exposure"].tolist() == [
-            FIRST_BLOCK,
-            *3 * [LATER_BLOCK],
-        ]
+    assert count_samples(directory) == 4
+    assert cluster.uploads[2, 1].prototypes == cluster.uploads[1, 1].prototypes
 
 
 async def test_empty_directory_that_appears_late_is_locked_and_used(create_site, tmp_path):
