@@ -18,7 +18,7 @@ WITHDRAWN = 28
 # From this code on, an entry stands for a label that version 0.3.1 did not store.
 MIN_UNKNOWN_LABEL = 29
 # An append rebuilds only the short chunks at the end, so an entry is stored a few times at most.
-_CHUNK_SIZES = (65_536, 8192, 1024, 128)
+_CHUNK_SIZES = (65_536, 8192, 1024, 128, 16)
 
 
 class LogChunk(NamedTuple):
