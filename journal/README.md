@@ -11,8 +11,13 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [wrong-counts](wrong-counts.md) | Counts that were confidently wrong | |
-| [label-ledger](label-ledger.md) | Which source gave which label | |
+| [blend-trust](blend-trust.md) | How far a site trusts its blend | |
+| [ok-status](ok-status.md) | When a count is `ok` | |
+| [self-scoring](self-scoring.md) | How a site measures its error and gain | |
+| [sample-keys](sample-keys.md) | What identifies a sample, the table of imported labels, and the expiry of rows | |
+| [sample-noise](sample-noise.md) | Noise on published samples: its protection and its cost | |
+| [wrong-counts](wrong-counts.md) | Counts that were confidently wrong | In part, by [ok-status](ok-status.md) |
+| [label-ledger](label-ledger.md) | Which source gave which label | By [sample-keys](sample-keys.md) |
 | [block-means](block-means.md) | Telling slow noise from a span of counts, and each parameter's effect | |
 | [crowded-rooms](crowded-rooms.md) | Crowded and empty rooms without labels, and the cost of a count | In part, by [block-means](block-means.md) |
 | [whole-day-model](whole-day-model.md) | Adapting through whole days, statuses and the filter | In part, by [crowded-rooms](crowded-rooms.md) and [block-means](block-means.md) |
@@ -20,24 +25,26 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 | [site-model](site-model.md) | The first estimator | By [recorded-csi](recorded-csi.md) |
 | [adaptation](adaptation.md) | The first adaptation to unlabelled rows | By [recorded-csi](recorded-csi.md) and [whole-day-model](whole-day-model.md) |
 | [site-model-designs](site-model-designs.md) | A shared encoder, or one that each site trains | |
-| [sample-identity](sample-identity.md) | When two rows are the same sample | |
+| [sample-identity](sample-identity.md) | When two rows are the same sample | By [sample-keys](sample-keys.md) |
 | [late-labels](late-labels.md) | Labels that arrive after their rows | |
-| [reset-blocks](reset-blocks.md) | Keeping samples private across a reset | |
+| [reset-blocks](reset-blocks.md) | Keeping samples private across a reset | In part, by [sample-noise](sample-noise.md) |
 
 ## Peers and blends
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [algorithm-version-4](algorithm-version-4.md) | Room types, distant cohorts and faulty sites | |
+| [algorithm-version-5](algorithm-version-5.md) | Checking a row against its whole cohort | |
+| [column-orders](column-orders.md) | Sites without feature names, and renamed features | |
+| [algorithm-version-4](algorithm-version-4.md) | Room types, distant cohorts and faulty sites | In part, by [algorithm-version-5](algorithm-version-5.md) |
 | [peer-rule](peer-rule.md) | The default strategy | |
 | [unlabelled-peers](unlabelled-peers.md) | Peers of sites without labels | In part, by [room-types](room-types.md) |
 | [room-types](room-types.md) | Sharing only where it helps | In part, by [new-room-types](new-room-types.md) |
 | [new-room-types](new-room-types.md) | No blend for a room type without labels | |
-| [sharing-harm](sharing-harm.md) | Why two generators trail release 0.1.0 | |
+| [sharing-harm](sharing-harm.md) | Why two generators trail release 0.1.0 | In part, by [blend-trust](blend-trust.md) |
 | [reference-set](reference-set.md) | A bounded set of peers for any fleet size | |
 | [cell-search](cell-search.md) | Peer search in linear time | In part, by [reference-set](reference-set.md) |
 | [single-peer-blends](single-peer-blends.md) | Blends that would reveal one site | |
-| [space-definitions](space-definitions.md) | Which sites share a space | |
+| [space-definitions](space-definitions.md) | Which sites share a space | In part, by [column-orders](column-orders.md) |
 | [withdrawals](withdrawals.md) | Removing a site from other sites' counts | |
 | [exact-arithmetic](exact-arithmetic.md) | The same bytes on every machine | |
 | [kernel-speed](kernel-speed.md) | The kernel against its hardware limits | |
@@ -47,14 +54,18 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [commit-log](commit-log.md) | The commit log in etcd | In part, by [stale-reads](stale-reads.md) and [commit-log-cpu](commit-log-cpu.md) |
-| [stale-reads](stale-reads.md) | Majority reads and revocations | |
+| [commit-record](commit-record.md) | The aggregators keep their own record of the log | |
+| [slow-nodes](slow-nodes.md) | Moving etcd's leadership off a slow node | |
+| [close-rule](close-rule.md) | One rule for the close of a round | |
+| [oldest-supported-release](oldest-supported-release.md) | Running only beside 0.3.1, while all stored data opens | |
+| [commit-log](commit-log.md) | The commit log in etcd | In part, by [stale-reads](stale-reads.md) and [commit-log-cpu](commit-log-cpu.md), and by [commit-record](commit-record.md) |
+| [stale-reads](stale-reads.md) | Majority reads and revocations | In part, by [commit-record](commit-record.md) |
 | [commit-log-cpu](commit-log-cpu.md) | etcd's CPU time, and a node's start | |
 | [replication](replication.md) | Quorum writes and repair | In part, by [unchanged-uploads](unchanged-uploads.md) |
 | [unchanged-uploads](unchanged-uploads.md) | Storing a repeated upload once | |
-| [durability-costs](durability-costs.md) | What verified reads and a second flush cost | |
+| [durability-costs](durability-costs.md) | What verified reads and a second flush cost | In part, by [commit-record](commit-record.md) |
 | [stale-uploads](stale-uploads.md) | Stale and duplicate uploads | |
-| [disk-guard](disk-guard.md) | Keeping an empty or old disk from voting | |
+| [disk-guard](disk-guard.md) | Keeping an empty or old disk from voting | In part, by [commit-record](commit-record.md) |
 | [founding](founding.md) | Founding a cluster only once | |
 | [rejoin-speed](rejoin-speed.md) | Filling an empty disk | |
 | [failure-or-loss](failure-or-loss.md) | Telling a failure from lost data | |
@@ -85,7 +96,10 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [agent-input](agent-input.md) | The agent's CSV columns | |
+| [strict-reader](strict-reader.md) | One CSV reader without look-ahead | |
+| [label-exports](label-exports.md) | Label files of several rooms, and entries and exits | |
+| [row-times-and-silence](row-times-and-silence.md) | Rows that no label may match, and `no_data` | |
+| [agent-input](agent-input.md) | The agent's CSV columns | In part, by [strict-reader](strict-reader.md) |
 | [site-state](site-state.md) | A site's durable state | In part, by [flash-writes](flash-writes.md) |
 | [flash-writes](flash-writes.md) | Fewer writes to flash | |
 | [site-traffic](site-traffic.md) | A site's network traffic | In part, by [unchanged-uploads](unchanged-uploads.md) and [compact-blends](compact-blends.md) |
@@ -96,6 +110,9 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [key-epochs](key-epochs.md) | Certificates' start times as a counter in the log | |
+| [certificate-delivery](certificate-delivery.md) | Sending certificates to the nodes, with one TLS context | |
+| [backup-pin](backup-pin.md) | Holding retention back during a backup, and streaming it | |
 | [operations](operations.md) | The operators' tools | |
 | [admin-preconditions](admin-preconditions.md) | Admin changes that run at the same time | |
 | [restore-sources](restore-sources.md) | Which cluster a restore takes its tokens from | |
@@ -110,9 +127,10 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [fleet-gain-estimate](fleet-gain-estimate.md) | The gain of sites that cannot measure it, its margin and its trend | |
 | [dashboard](dashboard.md) | The fleet view and the checks for suspect sites | In part, by [site-table](site-table.md) |
-| [outcome-report](outcome-report.md) | The report on whether sharing helps | In part, by [site-table](site-table.md) |
-| [paired-gain-trend](paired-gain-trend.md) | A trend that absent sites do not move | |
+| [outcome-report](outcome-report.md) | The report on whether sharing helps | In part, by [site-table](site-table.md), and by [fleet-gain-estimate](fleet-gain-estimate.md) |
+| [paired-gain-trend](paired-gain-trend.md) | A trend that absent sites do not move | In part, by [fleet-gain-estimate](fleet-gain-estimate.md) |
 | [site-table](site-table.md) | Site summaries behind the report and the dashboard | |
 | [labelling-visits](labelling-visits.md) | Choosing sites to label by similarity | By [labelling-rule](labelling-rule.md) |
 | [labelling-rule](labelling-rule.md) | Choosing them by a simple rule | |
