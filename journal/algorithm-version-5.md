@@ -85,4 +85,6 @@ and 0.90 after. The noise exceeds the cost, which is one more distance for each 
 | [A right tag that the mean refutes](bug-right-tag-is-overruled.md) | A wrong tag | The site gets the type of its signal, and affects no other site |
 
 A cohort has no range without a room type, or with fewer than three holders of class 0. Version 4's screening alone
-applies there.
+applies there. Taking all sites without a room type for one cohort removed the 225 gross errors among 8,429 such
+sites (`--no-tags`). But a majority of another kind then took a class from an unlabelled bus in the isolation
+property, which is the bug that version 4 fixed. It was not kept.

@@ -13,12 +13,12 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, RoundRecord
 from protoblend.protocol.uploads import Upload, create_upload
 
-TAGS = {"room_type": "bus", "hardware": "ap1", "peers_only": ""}
+TAGS = {"room_type": "bus", "hardware": "ap1"}
 # Errors are in units of the signal of one person. Gains alone cause up to 4.
 GROSS_ERROR = 30
 
 
-def draw_fleet(seed: int) -> tuple[np.ndarray, dict[str, Upload], Upload]:
+def draw_fleet(seed: int, tags: dict[str, str]) -> tuple[np.ndarray, dict[str, Upload], Upload]:
     """Return the true class means, the healthy uploads, and the upload of a faulty holder."""
     rng = np.random.default_rng(seed)
     dimension, has_means = rng.choice([8, 16, 64]), rng.random() < 0.5
@@ -36,7 +36,7 @@ def draw_fleet(seed: int) -> tuple[np.ndarray, dict[str, Upload], Upload]:
             classes,
             [30] * len(classes),
             rows[classes],
-            TAGS,
+            tags | {"peers_only": ""},
             **mean if has_means else {},
         )
 
@@ -53,8 +53,8 @@ def draw_fleet(seed: int) -> tuple[np.ndarray, dict[str, Upload], Upload]:
     return curve, uploads, draw_upload(classes, faulty_rows)
 
 
-def score_fleet(seed: int, algorithm_version: int) -> Counter:
-    curve, uploads, faulty = draw_fleet(seed)
+def score_fleet(seed: int, algorithm_version: int, has_tags: bool = True) -> Counter:
+    curve, uploads, faulty = draw_fleet(seed, TAGS if has_tags else {})
     record, figures = RoundRecord(round=1, algorithm_version=algorithm_version), Counter()
     for name, fleet in ("healthy", uploads), ("faulty", uploads | {"bus-faulty": faulty}):
         for blend in PreparedRound(record, fleet, "").compute_blends(list(uploads)):
@@ -73,11 +73,12 @@ def main() -> None:
     parser.add_argument("--fleets", type=int, default=500)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--versions", type=int, nargs="+", default=[NEWEST_ALGORITHM_VERSION])
+    parser.add_argument("--no-tags", action="store_true")
     options = parser.parse_args()
     for version in options.versions:
         totals = Counter()
         for seed in range(options.seed, options.seed + options.fleets):
-            totals.update(score_fleet(seed, version))
+            totals.update(score_fleet(seed, version, not options.no_tags))
         print(f"algorithm version {version}", *(f"  {k}: {v}" for k, v in totals.items()), sep="\n")
 
 

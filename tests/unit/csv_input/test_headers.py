@@ -1,5 +1,6 @@
 """A line is a header by its own text. One that may be another header ends the input."""
 
+import contextlib
 import io
 import itertools
 import os
@@ -13,6 +14,7 @@ from protoblend.csv_input.columns import ColumnOptions
 from protoblend.csv_input.records import open_csv
 from protoblend.csv_input.rows import Row, RowReader
 from tests.support.agent_rows import PipeInput
+from tests.support.promises import BrokenPromiseError, check_promise
 
 VALUES = {"time": "1800000060", "label": "12", "a": "-13.5", "b": "2e3", "note": "ok", "seq": "7"}
 EXPECTED_ROW = ({"a": -13.5, "b": 2000}, 12, 1800000060)
@@ -264,6 +266,20 @@ def test_site_of_an_earlier_release_is_stopped_by_a_header_but_by_no_log_line(li
     for header in "time,label,b", "time,people,a", "5label,x,y":
         with pytest.raises(AmbiguousInputError, match="may be a header"):
             list(RowReader(PipeInput(f"{text}{header}\n"), is_strict=False))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="upgraded_site_overlooks_renamed_header: stopping there would stop it at log lines too",
+)
+def test_site_of_an_earlier_release_reads_no_row_under_a_wholly_renamed_header():
+    text = f"label,a,b\n{ROWS}x,y,people\n{ROWS}"
+    rows = []
+    with contextlib.suppress(AmbiguousInputError):
+        rows.extend(RowReader(PipeInput(text), is_strict=False))
+    with check_promise():
+        assert sum(isinstance(row, Row) for row in rows) == 3
 
 
 def test_line_with_a_unix_time_is_no_header():
