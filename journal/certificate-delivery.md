@@ -19,6 +19,9 @@ A command that reaches no node refuses. Expired certificates prevent every conne
 It reads each running node's certificate without verifying its dates, and refuses if the CA has signed a later cutoff than the
 bundle's keys. With every node stopped, an outdated copy has the same bytes as a current one, so the option is the operator's claim.
 
+An independent test found two wrong successes. `install` on every node skipped a node that its directory did not list, and now refuses as
+`renew` does. `renew` and `nodes set-public-url` reported new certificates while sites still got the operator's own, and now say so.
+
 **Cost.** On separate machines, a renewal now fails if one node is down, read-only or still on 0.3.1.
 
 ## One TLS context

@@ -40,7 +40,8 @@ the start time, the announced cutoff, and whether the pass is the last.
 
 **Costs.**
 
-- The validity period grows with the age of the epoch. A client that limits that period needs `--use-clock`. None was tested.
+- The validity period grows with the age of the epoch. A client that limits that period needs `--use-clock`. curl and Node.js
+  accepted a period of 14 years.
 - A rotation no longer refuses the certificates of a rehearsal, or those that a command of 0.3.1 issues in another
   directory after the upgrade. `--use-clock` does.
 - A rotation without a quorum cannot reserve its time, and takes it from the nodes' clocks. If it is interrupted, the next one
@@ -63,6 +64,13 @@ That still holds: it can authenticate no statement of the cluster. But `trusted.
 reissues. That certificate now lists the SHA-256 of every certificate that `certificates install` has replaced and that no node
 or public URL serves. The list is made at the rotation and not at the installation, because nodes switch one by one, and an
 operator may go back.
+
+An independent test sent a token past that list in two ways:
+
+- **Another certificate for the replaced key.** A CA may have issued several, and an ECDSA signature has a second valid form that anyone
+  can compute. So the list names the key's SHA-256 too. A record of 0.3.1 has only the certificate's.
+- **A removed node's certificate.** No installation ever replaced it. `secrets rotate nodes` now reads it from the node's bundle. The
+  rotation inside `nodes remove` does not, because the machine that replaces a failed one may get the same certificate.
 
 **Tests.** `tests/unit/admin/provisioning/test_cutoff_time.py`, and in `tests/cluster/`, `test_fast_clock.py`,
 `test_rotation_during_move.py` and `test_outdated_keys.py`, which runs a site of 0.3.1.

@@ -109,6 +109,21 @@ def test_a_command_fails_unless_every_node_serves_its_certificate(start_cluster,
     assert {path: path.read_bytes() for path in operator.directory.rglob("*.*")} == expected
 
 
+def test_an_installation_on_every_node_refuses_a_directory_that_lacks_one(start_cluster, tmp_path):
+    machines = start_cluster(1, 1)
+    operator = copy_directory(machines, tmp_path / "operator")
+    update_cluster(operator, nodes=operator.nodes[:1])
+    options = format_options(*create_own_certificate(tmp_path / "own", "127.0.0.1"))
+    command = "certificates", "install", *options, "--cluster", operator.directory
+    assert "does not list worker1" in run_cli(*command, expected_status=1).stderr
+    assert "in use on node1." in run_cli(*command, "node1").stdout
+    # Neither command changes the certificate that sites now get from node1.
+    update_cluster(load_cluster(operator.directory), nodes=operator.nodes)
+    for command in (("certificates", "renew"), ("nodes", "set-public-url", "https://localhost")):
+        output = run_cli(*command, "--cluster", operator.directory).stdout
+        assert "Certificates of your own CA are unchanged." in output
+
+
 @pytest.mark.parametrize("is_local", [False, True])
 def test_a_renewal_is_the_way_out_of_expired_certificates(start_cluster, tmp_path, is_local):
     machines = start_cluster(1)

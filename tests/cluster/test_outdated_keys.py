@@ -10,7 +10,13 @@ import pytest
 from protoblend import AsyncSiteClient, create_upload
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.status import ClusterStatus
-from protoblend.admin.provisioning.certificates import generate_key, load_authority
+from protoblend.admin.provisioning.certificates import (
+    SERVER_USAGES,
+    generate_key,
+    load_authority,
+    load_generated_key,
+    write_certificates,
+)
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.node_rotation import rotate_node_keys
 from protoblend.config.ca_signatures import create_ca_signature, is_ca_signature_valid
@@ -115,6 +121,30 @@ async def test_site_sends_no_token_to_a_replaced_key_of_the_operators_ca(start_c
     assert not await is_token_sent(old, local.directory / "trusted.pem")
     assert await is_token_sent(new, local.directory / "trusted.pem")
     assert "sites refuse" in install_pair(old, expected_status=1).stderr
+    # The key's holder may have another certificate for it, or can alter an ECDSA signature.
+    key, authority = load_generated_key(old / "server.key"), load_authority(ca_path.parent)
+    other_certificate = authority.issue_certificate(key, "other", [], SERVER_USAGES)
+    write_certificates(old / "server.pem", [other_certificate])
+    assert not await is_token_sent(old, local.directory / "trusted.pem")
+    assert "sites refuse" in install_pair(old, expected_status=1).stderr
+
+
+async def test_a_rotation_withdraws_the_own_key_of_a_removed_node(start_cluster, tmp_path):
+    local = start_cluster(1, 2)
+    option, trusted_path = ("--cluster", local.directory), local.directory / "trusted.pem"
+    ca_path = create_own_certificate(tmp_path / "own", "127.0.0.1")[2]
+    authority = load_authority(ca_path.parent)
+    shared, single = (write_server_pair(tmp_path / name, authority) for name in "ab")
+    for directory, names in ((shared, ["node1", "worker1"]), (single, ["worker2"])):
+        files = "--certificate", directory / "server.pem", "--key", directory / "server.key"
+        run_cli("certificates", "install", *names, *files, "--ca", ca_path, *option)
+    for name in ("worker1", "worker2"):
+        run_cli("nodes", "remove", name, *option)
+    # The machine that replaces a failed one may get the same certificate.
+    assert await is_token_sent(single, trusted_path)
+    run_cli("secrets", "rotate", "nodes", *option)
+    assert not await is_token_sent(single, trusted_path)
+    assert await is_token_sent(shared, trusted_path)
 
 
 async def test_node_that_also_missed_the_admin_rotation_is_readmitted(local, machine_directory):

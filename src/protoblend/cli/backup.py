@@ -56,8 +56,9 @@ def back_up_cluster(
     from protoblend.admin.backup.backups import create_backup
 
     is_stream = Path(file) == Path("-")
-    if is_stream and sys.stdout.isatty():
-        raise AdminError("FILE is '-', but standard output is a terminal; redirect it")
+    if is_stream and (sys.stdout is None or sys.stdout.isatty()):
+        state = "a terminal" if sys.stdout else "closed"
+        raise AdminError(f"FILE is '-', but standard output is {state}; redirect it")
     if not is_stream:
         _interrupt_on_termination()
     target = sys.stdout.buffer if is_stream else Path(file)

@@ -66,6 +66,7 @@ def renew_certificates(
             ),
         )
     print_delivery(loaded_cluster, *result)
+    print_own_certificate_notice(loaded_cluster, "Replace them with `certificates install`.")
 
 
 @app.command("issue")
@@ -124,3 +125,10 @@ def print_delivery(cluster: "Cluster", served_names: list[str], paths: list[Path
         print_line("If [files] in node.toml has moved that file, copy it to that path.")
         if not served_names:
             print_line("Until then the nodes serve their old certificates. They need no restart.")
+
+
+def print_own_certificate_notice(cluster: "Cluster", advice: str) -> None:
+    from protoblend.config.cluster import DEFAULT_FILES
+
+    if cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate:
+        print_line(f"Certificates of your own CA are unchanged. {advice}")

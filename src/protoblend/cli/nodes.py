@@ -6,10 +6,14 @@ from typing import Annotated
 
 import typer
 
-from protoblend.cli.certificates import FilesOnlyOption, print_delivery
+from protoblend.cli.certificates import (
+    FilesOnlyOption,
+    print_delivery,
+    print_own_certificate_notice,
+)
 from protoblend.cli.options import ClusterOption, call_cluster, create_group
 from protoblend.cli.output import print_line, print_notice
-from protoblend.cli.secrets import rotate_node_keys
+from protoblend.cli.secrets import run_node_rotation
 
 app = create_group("Add, remove and replace the nodes of a running cluster.")
 
@@ -75,7 +79,7 @@ def remove_node(name: NameArgument, cluster: ClusterOption) -> None:
         print_line(f"Copy the updated {path} to that worker before its next start.")
     print_line(f"{name} is removed. Erase its disk, which holds uploads and its server key.")
     _print_fault_tolerance(cluster)
-    rotate_node_keys(cluster)
+    run_node_rotation(cluster, withdraws_removed_keys=False)
 
 
 @app.command("replace")
@@ -114,6 +118,9 @@ def set_public_url(
         )
     paths = [item.directory / NODE_CONFIG_FILE for item in bundles.list_bundles(loaded_cluster)]
     print_delivery(loaded_cluster, result.served_names, paths + result.paths)
+    print_own_certificate_notice(
+        loaded_cluster, f"If sites get one at {url}, first install one with that name."
+    )
     print_line("Run `protoblend cluster restart`, after which the nodes announce the new URL.")
 
 

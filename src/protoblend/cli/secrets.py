@@ -1,6 +1,7 @@
 """`protoblend secrets`."""
 
 import contextlib
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -58,6 +59,16 @@ def rotate_node_keys(
     ] = False,
 ) -> None:
     """Give every node new keys, and make nodes and sites refuse all earlier certificates."""
+    run_node_rotation(cluster, outdated_names or (), uses_clock=uses_clock)
+
+
+def run_node_rotation(
+    cluster: Path,
+    outdated_names: Sequence[str] = (),
+    *,
+    uses_clock: bool = False,
+    withdraws_removed_keys: bool = True,
+) -> None:
     from protoblend.admin.locks import lock_cluster
     from protoblend.admin.provisioning import node_rotation
     from protoblend.config.cluster import DEFAULT_FILES
@@ -66,9 +77,12 @@ def rotate_node_keys(
         missed_names = call_cluster(
             cluster,
             lambda client: node_rotation.rotate_node_keys(
-                client, print_notice, uses_clock=uses_clock
+                client,
+                print_notice,
+                uses_clock=uses_clock,
+                withdraws_removed_keys=withdraws_removed_keys,
             ),
-            outdated_names or (),
+            outdated_names,
         )
     print_line("The nodes have new keys, and refuse every earlier certificate.")
     print_line("Each site refuses them from its next round on.")

@@ -1,6 +1,8 @@
 """No command takes `-` for the name of a file or directory."""
 
 import inspect
+import subprocess
+import sys
 import typing
 from pathlib import Path
 
@@ -42,3 +44,10 @@ def test_a_dash_creates_no_file(command, tmp_path, monkeypatch):
     result = CliRunner().invoke(create_app(), command.split())
     assert (result.exit_code, "'-' is not a path" in result.output) == (2, True)
     assert not list(tmp_path.iterdir())
+
+
+def test_a_backup_to_a_closed_standard_output_names_the_cause(tmp_path):
+    command = ["sh", "-c", '"$0" -m protoblend.cli backup - --cluster "$1" >&-']
+    result = subprocess.run([*command, sys.executable, tmp_path], capture_output=True, text=True)
+    assert result.returncode == 1
+    assert result.stderr == "Error: FILE is '-', but standard output is closed; redirect it\n"

@@ -97,6 +97,8 @@ async def install_certificate(
         cluster = installation.trust_authorities(keys.cluster, ca_path)
         paths = [p for node in nodes for p in installation.write_server_pair(cluster, node, pair)]
         return Delivery(await _wait_for_local_nodes(cluster, is_files_only, nodes), paths)
+    if not names:
+        require_listed_nodes(keys.cluster, keys.status)
     authority = keys.load_authority()
     cluster = installation.trust_authorities(keys.cluster, ca_path)
     bundle_names = {bundle.config.node.name for bundle in list_bundles(cluster)}

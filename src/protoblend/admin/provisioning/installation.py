@@ -13,7 +13,7 @@ from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.key_files import locate_key_files
 from protoblend.admin.provisioning.replacements import (
     Replacement,
-    compute_fingerprint,
+    list_fingerprints,
     record_installation,
     record_replacements,
 )
@@ -38,10 +38,10 @@ def load_valid_pair(
     for node in nodes:
         verify_handshake(get_hosts(node)[-1], chain_path, key_path, ca_path)
     for item in certificates.load_certificates(cluster.ca_path):
-        if compute_fingerprint(chain[0]) in parse_withdrawal_names(list_dns_names(item)):
+        if list_fingerprints(chain[0]) & parse_withdrawal_names(list_dns_names(item)):
             raise AdminError(
                 f"sites refuse {chain_path}, because a rotation of the node keys followed its "
-                "replacement; install a new certificate"
+                "replacement; install a certificate with a new key"
             )
     return certificates.encode_key_pair(key, chain)
 
@@ -73,7 +73,7 @@ def write_server_pair(cluster: Cluster, node: NodeAddress, pair: KeyPair) -> lis
 def record_replacement(
     cluster: Cluster, node: NodeAddress, certificate: x509.Certificate, new_pair: KeyPair
 ) -> None:
-    is_same = certificate == x509.load_pem_x509_certificate(new_pair.certificate.encode())
-    replacement = Replacement(node.name, compute_fingerprint(certificate))
-    # Either way, this saves the replacements by hand.
-    record_replacements(cluster.directory, [] if is_same else [replacement])
+    new_certificate = x509.load_pem_x509_certificate(new_pair.certificate.encode())
+    replaced = list_fingerprints(certificate) - list_fingerprints(new_certificate)
+    # Even if `replaced` is empty, this saves the replacements by hand.
+    record_replacements(cluster.directory, [Replacement(node.name, item) for item in replaced])

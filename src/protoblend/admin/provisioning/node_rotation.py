@@ -39,7 +39,11 @@ from protoblend.admin.provisioning.handshakes import fetch_served_certificate
 from protoblend.admin.provisioning.issued import record_start_times
 from protoblend.admin.provisioning.key_files import UNCONFIRMED_KEYS_FILE, locate_key_files
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS
-from protoblend.admin.provisioning.replacements import compute_fingerprint, read_replacements
+from protoblend.admin.provisioning.replacements import (
+    list_fingerprints,
+    read_replacements,
+    read_served_fingerprints,
+)
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.ca_signatures import create_ca_signature
 from protoblend.config.cluster import DEFAULT_FILES
@@ -55,11 +59,16 @@ MAX_SILENCE_SECONDS = 30.0
 
 
 async def rotate_node_keys(
-    client: AdminClient, report: Callable[[str], None], *, uses_clock: bool = False
+    client: AdminClient,
+    report: Callable[[str], None],
+    *,
+    uses_clock: bool = False,
+    withdraws_removed_keys: bool = True,
 ) -> list[str]:
     """Return the nodes that took no keys. Only their bundles in the cluster directory change.
 
     With `uses_clock`, the cutoff time also follows the certificates of other clusters of this CA.
+    Without `withdraws_removed_keys`, another node can take a removed node's key of another CA.
     """
     cluster, client.expected_key_ids = client.cluster, {}
     cluster_keys = await fetch_cluster_keys(client)
@@ -91,7 +100,11 @@ async def rotate_node_keys(
         )
     authority = authority.prepare_cutoff(cluster_keys.epoch)
     cutoff_times = authority.list_next_cutoffs()
-    withdrawn = await _list_withdrawn_fingerprints(cluster_keys, list(local_bundles.values()))
+    withdrawn = await _list_withdrawn_fingerprints(
+        cluster_keys,
+        list(local_bundles.values()),
+        client.removed_names if withdraws_removed_keys else [],
+    )
     # A later rotation must follow this start time, also if it reaches no node that has it.
     if cluster_keys.epoch is not None:
         await client.reserve_start_time(authority.start_time)
@@ -199,9 +212,15 @@ def _sign_for_outdated_nodes(client: AdminClient, cutoff_time: int) -> None:
     }
 
 
-async def _list_withdrawn_fingerprints(keys: ClusterKeys, bundles: list[NodeBundle]) -> set[str]:
-    """Return the certificates that `certificates install` has replaced, and that nothing serves."""
-    if not (replacements := read_replacements(keys.cluster.directory)):
+async def _list_withdrawn_fingerprints(
+    keys: ClusterKeys, bundles: list[NodeBundle], removed_names: list[str]
+) -> set[str]:
+    """Return the certificates and keys that were replaced or removed, and that nothing serves."""
+    replaced = {item.fingerprint for item in read_replacements(keys.cluster.directory)}
+    if keys.cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate:
+        directories = map(keys.cluster.get_bundle_directory, removed_names)
+        replaced.update(*map(read_served_fingerprints, directories))
+    if not replaced:
         return set()
     texts = [state.server_certificate for state in keys.states.values()]
     used = [x509.load_pem_x509_certificate(text.encode()) for text in filter(None, texts)]
@@ -216,7 +235,7 @@ async def _list_withdrawn_fingerprints(keys: ClusterKeys, bundles: list[NodeBund
     addresses.update((node.host, node.port) for node in keys.cluster.nodes)
     calls = (asyncio.to_thread(fetch_served_certificate, *address) for address in addresses)
     used += filter(None, await asyncio.gather(*calls))
-    return {item.fingerprint for item in replacements} - set(map(compute_fingerprint, used))
+    return replaced.difference(*map(list_fingerprints, used))
 
 
 def _may_skipped_node_lead(

@@ -3,11 +3,10 @@
 A certificate can announce a cutoff time in an alternative name, which its CA has signed. A client
 that has seen it refuses that CA's certificates that start earlier. It can also revoke the later
 start times that a fast clock gave to replaced certificates. A trusted CA's own certificate can
-withdraw certificates of any CA by their fingerprints. See journal/certificate-cutoff.md.
+withdraw certificates and keys of any CA by their fingerprints. See journal/certificate-cutoff.md.
 """
 
 import contextlib
-import hashlib
 import ssl
 import time
 import weakref
@@ -19,6 +18,7 @@ from aiohttp.connector import Connection
 
 from protoblend.protocol.certificates import (
     GENERATION_SUFFIX,
+    compute_fingerprints,
     format_revocation_key,
     parse_cutoff_name,
     parse_revocation_names,
@@ -92,7 +92,7 @@ class CutoffConnector(aiohttp.TCPConnector):
                     _check_expiry(_parse_certificate(issuer))
             if self._withdrawn_fingerprints:
                 content = transport.get_extra_info("ssl_object").getpeercert(True)
-                if hashlib.sha256(content).hexdigest() in self._withdrawn_fingerprints:
+                if compute_fingerprints(content) & self._withdrawn_fingerprints:
                     raise OutdatedCertificateError(
                         "its certificate was replaced before the last rotation of node keys"
                     )

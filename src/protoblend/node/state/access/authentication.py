@@ -97,10 +97,11 @@ class Authenticator:
             return credential
         return self._authenticate_operator(token)
 
-    async def authenticate(self, authorization: str) -> Credential:
+    async def authenticate(self, authorization: str, *, needs_quorum: bool = True) -> Credential:
         """Decide after a read of the commit log, or without a quorum from the applied state.
 
         Raises `ProblemError`: `UnavailableError` if only the unreachable log could decide.
+        With `needs_quorum`, the caller must also check `LogFollower.failure`.
         """
         is_known = self.try_authenticate(authorization) is not None
         try:
@@ -108,7 +109,9 @@ class Authenticator:
         except UnavailableError:
             if not self._has_confirmed_operators and (reason := self._get_waiting_reason()):
                 raise UnavailableError(reason) from None
-            if not is_known or not self._has_confirmed_operators:
+            # The wait for a read that hangs ends without a `failure`.
+            is_timeout = needs_quorum and self._follower.failure is None
+            if is_timeout or not is_known or not self._has_confirmed_operators:
                 raise
         else:
             self._discard_saved_operators()

@@ -82,7 +82,9 @@ class Router:
         """Without a quorum, a node decides from the operators that it last knew."""
         authorization = request.headers.get(hdrs.AUTHORIZATION, "")
         try:
-            operator = await self._authenticator.authenticate(authorization)
+            operator = await self._authenticator.authenticate(
+                authorization, needs_quorum=operation.needs_quorum
+            )
         except UnavailableError:
             bundle, signature = self._authenticator.bundle, request.headers.get(CA_SIGNATURE_HEADER)
             if operation.accepts_ca_signature and is_ca_signature_valid(bundle, signature or ""):

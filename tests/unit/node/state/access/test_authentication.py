@@ -5,18 +5,23 @@ from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
+from aiohttp.test_utils import make_mocked_request
 from cryptography.exceptions import InvalidTag
 
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.commit_log import sealing
 from protoblend.commit_log.registry import SiteRecord
 from protoblend.config.node import load_node_bundle
+from protoblend.node.http.operations import collect_operations
 from protoblend.node.state.access import authentication
 from protoblend.node.state.access.authentication import Authenticator, SiteCredential
 from protoblend.node.state.access.bundle_secrets import BundleSecrets
-from protoblend.protocol.errors import ProblemError
+from protoblend.node.state.routes.admin_backups import BackupRoutes
+from protoblend.node.state.routes.router import Router
+from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.protocol.limits import SITE_REQUEST_BURST, SITE_REQUESTS_PER_SECOND
 from protoblend.protocol.tokens import compute_verifier, create_site_token
+from protoblend.replication.follower import LogFollower
 from tests.unit.commit_log.test_state import create_state
 
 KEY = b"k" * 32
@@ -123,6 +128,22 @@ async def test_the_state_overrides_the_saved_operators_once_the_log_is_read(bund
     with pytest.raises(ProblemError, match="invalid, revoked or replaced"):
         await authenticator.authenticate("Bearer saved")
     assert bool(authenticator.try_authenticate("Bearer new")) == bool(revision)
+
+
+@pytest.mark.parametrize("route", ["GET /v1/admin/snapshot", "POST /v1/admin/records"])
+@pytest.mark.parametrize("failure", [None, "no quorum"])
+async def test_a_node_that_cannot_read_a_removal_serves_no_backup(bundle, route, failure):
+    """`failure` stays None while a read of the log hangs, and only its waiters time out."""
+    state = create_state_with_admin(b"removed", 1)
+    await create_authenticator(bundle, state).save_operators()
+    follower = LogFollower(None, None, int, None)
+    follower.current_state, follower.failure = state, failure
+    follower.synchronize = AsyncMock(side_effect=UnavailableError("timeout"))
+    authenticator = Authenticator(bundle, BundleSecrets(bundle), follower, lambda: None)
+    operation = next(o for o in collect_operations(BackupRoutes).values() if o.route == route)
+    handler = Router(authenticator, follower)._create_route(operation, AsyncMock()).handler
+    with pytest.raises(UnavailableError):
+        await handler(make_mocked_request(*route.split(), {"Authorization": "Bearer removed"}))
 
 
 async def test_damaged_saved_operators_are_not_used(bundle):
