@@ -39,3 +39,9 @@ and a pipe gets the same bytes as a file. After a failure it writes no central d
 
 Every other command refuses `-` for a path. The check wraps each command at its registration, so a new option cannot forget it.
 Typer's parameter types were not used: their internals differ between the supported versions.
+
+## A read that hangs
+
+A review of the routes that serve a backup without writes found an older gap in every route. The wait for a read of the log ends after
+10 s, also if that read still hangs. The node then had no recorded failure, so it decided from operators that may have been removed.
+A route that needs a quorum now answers 503.
