@@ -29,4 +29,7 @@ below level 4, and the writers of the earlier formats are gone. A command says t
 An earlier node that starts after the level has risen cannot decode the next checkpoint or round. The status names its release.
 Its confirmations of unchanged uploads still do not count, because it does not read them back.
 
+One such writer stays: uncompressed checkpoints and manifests below level 3. An unready node can still write those, and a running node
+of 0.2.0 could not read a compressed one.
+
 **Test.** `tests/compatibility/test_unsupported_nodes.py`.

@@ -118,11 +118,6 @@ class Replica:
         index = self.store.get_cached_index(key) if self.is_cache and key in self._queues else None
         return index is not None and not any(map(index.find_location, map(get_prefix, digests)))
 
-    async def buffer_records(self, request: StoreRequest) -> StoreResponse:
-        """Keep uploads in memory only. A node of release 0.2.0 sends them to every worker."""
-        self.uploads.cache_payloads(request.records)
-        return StoreResponse(None)
-
     async def store_records(self, request: StoreRequest) -> StoreResponse:
         """Return after fsync. Raises `ProblemError`."""
         disk_id = self._get_disk_id()

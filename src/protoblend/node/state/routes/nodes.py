@@ -36,8 +36,6 @@ def create_node_routes(
     summarizer: Summarizer,
 ) -> list[web.RouteDef]:
     config = bundle.config
-    is_worker = config.node.role == "worker"
-    store_records = replica.buffer_records if is_worker else replica.store_records
 
     def create_route(
         method: str, request_type: object, answer: Callable[[Any], Awaitable[object]]
@@ -53,7 +51,6 @@ def create_node_routes(
     routes = [
         create_route("heartbeat", NodeAddress, heartbeats.answer_heartbeat),
         create_route("apply-log", int, follower.apply_entries),
-        create_route("store-records", StoreRequest, store_records),
         create_route("read-records", ReadRequest, replica.serve_records),
         create_route("read-segment", RangeRequest, functools.partial(read_segment_range, replica)),
         create_route("read-blends", list[BlendKey], blends.read_blends),
@@ -62,6 +59,8 @@ def create_node_routes(
         create_route("measure-blends", int, fleet.measurer.measure_sites),
         create_route("summarize-uploads", SummaryRequest, summarizer.summarize_own_uploads),
     ]
+    if config.node.role == "aggregator":
+        routes.append(create_route("store-records", StoreRequest, replica.store_records))
     if log := follower.record_log:
         answer_witness = functools.partial(answer_witness_request, config.node.name)
         routes += [

@@ -96,7 +96,7 @@ async def test_an_updated_table_gives_the_summary_of_a_fresh_one():
         if number % 4:
             table = await node.tables.load_table(number)
             fresh_table = await cluster.start_node().tables.load_table(number)
-            assert summarize_round(table, 0, 3).period == summarize_round(fresh_table, 0, 3).period
+            assert summarize_round(table, 0, 4).period == summarize_round(fresh_table, 0, 4).period
             assert set(table.profiles) == set(fresh_table.profiles)
             assert np.array_equal(table.is_recent, fresh_table.is_recent)
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from protoblend.commit_log.commands import FEATURE_LEVEL_0_4_0, RecordReport
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1, FEATURE_LEVEL_0_4_0, RecordReport
 from protoblend.commit_log.outcomes import Period, Shortlists
 from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.views.report.estimates import GainEstimator
@@ -44,7 +44,7 @@ class OutcomeRecorder:
 
     async def record_outcomes(self) -> None:
         state = self._follower.state
-        if state.feature_level < RecordReport.feature_level or not self._is_responsible():
+        if state.feature_level < FEATURE_LEVEL_0_3_1 or not self._is_responsible():
             return
         first_round = max(state.outcomes.newest_round + 1, state.oldest_upload_round)
         for number in range(max(first_round, state.round - _MAX_BACKLOG_ROUND_COUNT), state.round):

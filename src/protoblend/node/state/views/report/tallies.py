@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1, FEATURE_LEVEL_0_4_0
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_4_0
 from protoblend.commit_log.outcomes import MAX_COHORT_COUNT, CohortKey, Period, Tally, store_tallies
 from protoblend.node.state.views.reliability import select_unreliable_sites
 from protoblend.node.state.views.report.estimates import Floats, GainEstimator, Groups
@@ -33,7 +33,7 @@ def build_period(
     tallies = _tally_sites(table, previous or table, feature_level)
     if previous and stored and feature_level >= FEATURE_LEVEL_0_4_0:
         tallies = _add_expired_sites(tallies, table, previous, stored)
-    for key, tally in tallies.items() if previous and feature_level >= FEATURE_LEVEL_0_3_1 else ():
+    for key, tally in tallies.items() if previous else ():
         tallies[key] = tally._replace(
             unmeasured_round_count=int(not tally.measured_count),
             paired_round_count=1,
@@ -88,15 +88,14 @@ def _tally_sites(table: SiteTable, previous: SiteTable, level: int) -> dict[Coho
         "unreliable_count": sum_values(is_known & select_unreliable_sites(table)),
     }
     previous_scores, previous_gains = _find_previous_values(table, previous)
-    if level >= FEATURE_LEVEL_0_3_1:
-        # An absent site counts as unchanged, and adds its whole change when it returns.
-        is_paired = (is_known | table.is_recent) & ~np.isnan(gains - previous_gains)
-        changes = sum_values(is_paired, gains - previous_gains)
-        columns |= {
-            "gain_change": changes,
-            "change_weight_sum": changes**2,
-            "weighted_site_count_sum": changes**2 * sum_values(is_paired),
-        }
+    # An absent site counts as unchanged, and adds its whole change when it returns.
+    is_paired = (is_known | table.is_recent) & ~np.isnan(gains - previous_gains)
+    changes = sum_values(is_paired, gains - previous_gains)
+    columns |= {
+        "gain_change": changes,
+        "change_weight_sum": changes**2,
+        "weighted_site_count_sum": changes**2 * sum_values(is_paired),
+    }
     if level >= FEATURE_LEVEL_0_4_0:
         estimator, is_absent = GainEstimator(table, groups), is_known & ~is_present
         estimates = estimator.sum_estimates()

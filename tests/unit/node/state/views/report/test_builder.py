@@ -116,7 +116,7 @@ def test_the_summary_says_which_sites_the_verdict_leaves_out():
 def build_fleet_report(*tables):
     history = OutcomeHistory()
     for number, table in enumerate(tables, 1):
-        command = summarize_round(table._replace(round=number), 600.0 * number, 3)
+        command = summarize_round(table._replace(round=number), 600.0 * number, 4)
         history.add_round(command.period, command.shortlists)
     return build_report(history.list_periods(), history.get_shortlists(), 0)
 
@@ -191,7 +191,7 @@ def test_a_stored_history_of_level_2_merges_with_level_3():
 
     def add_rounds(numbers, feature_level):
         for number in numbers:
-            command = summarize_round(table._replace(round=number), float(number), 3)
+            command = summarize_round(table._replace(round=number), float(number), 4)
             if feature_level == 2:
                 cohorts = tuple((key, values[:12]) for key, values in command.period.cohorts)
                 period = msgspec.structs.replace(command.period, cohorts=cohorts)

@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from protoblend.commit_log.outcomes import MAX_COHORT_COUNT
 from protoblend.commit_log.registry import SiteRecord
@@ -174,16 +175,19 @@ async def test_one_round_of_many_sites_adds_no_confidence_to_the_gain_of_one_sit
     assert report.fleet.verdict == "unclear"
 
 
-async def test_level_3_stores_no_new_field_and_compares_only_cohorts_of_equal_size():
+async def test_periods_of_level_3_compare_only_cohorts_of_equal_size():
     cluster, hotels = MemoryCluster(), create_cohort("hotel", 5, gain=0.1, error=1)
     night = hotels | create_buses("night", 0.05)
     day = night | create_buses("day", 0.5)
     cluster.enroll_sites(day)
-    cluster.state.feature_level, node = 3, cluster.start_node()
+    cluster.state.feature_level, node = 4, cluster.start_node()
     for uploads in [day] * 22 + [night] * 22:
         await cluster.record_round(node, uploads)
-    periods = cluster.state.outcomes.list_periods()
-    assert {len(values) for period in periods for _, values in period.cohorts} == {12, 16}
+    # Level 3 stored at most 16 fields of a tally.
+    periods = [
+        replace(period, cohorts=[(key, values[:16]) for key, values in period.cohorts])
+        for period in cluster.state.outcomes.list_periods()
+    ]
     report = build_report(periods, select_shortlists(cluster.state), 0)
     assert (report.fleet.trend, find_cohort(report, "bus").trend) == ("steady", "unknown")
 
