@@ -450,19 +450,15 @@ def test_overlapping_histories_are_refused(builder, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("is_same_driver", "sequence", "is_changed"),
-    [(False, 1, False), (False, 2, True), (True, 1, True)],
+    ("changes", "is_changed"),
+    [({}, False), ({"sequences": [2] * 6}, True), ({"sketches": b"\1" * 48}, True)],
 )
-def test_manifest_of_a_0_2_0_driver_may_lack_only_the_later_fields(
-    builder, tmp_path, is_same_driver, sequence, is_changed
-):
+def test_two_drivers_must_see_the_same_manifest(builder, tmp_path, changes, is_changed):
     released = HistoryBuilder()
     released.batch = Batch(exchanges=[e for e in released.batch.exchanges if e.kind == "round"])
     for exchange in released.batch.exchanges:
         exchange.site_id = "released"
-    released.change_manifest(sequences=[sequence] * 6)
-    builder.change_manifest(sketches=b"\1" * 48)
-    builder.manifests += released.manifests if is_same_driver else []
+    released.change_manifest(**changes)
 
     report = check_histories([builder.write(tmp_path / "a"), released.write(tmp_path / "b")])
 
