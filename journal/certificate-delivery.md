@@ -47,5 +47,6 @@ replacement, with the same effect as a recorded one. A replacement on the node's
 
 [Both earlier fixes](bug-dead-node-stalls-rotation.md) reacted to the first silence, which a restart also causes. A node that stays
 silent for 30 s now counts as one that was down at the start. That is what the repeated command did after the timeout of 180 s.
+At first, a node that fell silent just before it got its keys still stopped the command. A failed delivery now waits under the same rule.
 
 **Tests.** `tests/cluster/test_certificate_delivery.py` and `test_refused_keys.py`.

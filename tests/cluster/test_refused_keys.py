@@ -175,6 +175,27 @@ async def test_a_node_that_dies_during_a_rotation_causes_no_timeout(
     run_cli("status", "--check", "--cluster", local.directory)
 
 
+async def test_a_rotation_continues_without_a_node_that_dies_just_before_its_keys(
+    start_cluster, monkeypatch
+):
+    local, messages = start_cluster(1, 1), []
+    monkeypatch.setattr(node_rotation, "MAX_SILENCE_SECONDS", 2)
+    async with AdminClient(local.cluster, retry_seconds=3) as admin:
+        set_node_keys = admin.set_node_keys
+
+        async def kill_node_and_set_keys(node, keys):
+            if node.name == "worker1":
+                local.kill_node(node.name)
+            await set_node_keys(node, keys)
+
+        admin.set_node_keys = kill_node_and_set_keys
+        assert await rotate_node_keys(admin, messages.append) == ["worker1"]
+    assert "Continuing without worker1: no answer for 2 s." in messages
+    local.start_node("worker1")
+    local.wait_until_ready()
+    run_cli("status", "--check", "--cluster", local.directory)
+
+
 def test_paths_on_a_nodes_machine_do_not_block_a_rotation_or_renewal(start_cluster, tmp_path):
     machines = start_cluster(1)
     operator = copy_directory(machines, tmp_path / "operator")

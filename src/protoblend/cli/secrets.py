@@ -89,9 +89,9 @@ def run_node_rotation(
     print_line(f"Give new sites the updated {loaded_cluster.ca_path}. Earlier copies still work.")
     if missed_names and not loaded_cluster.config.is_local:
         print_line(
-            f"No answer from {', '.join(missed_names)}. Such a node is refused too, until you copy "
-            f"its bundle from {cluster} to it or run `protoblend secrets rotate nodes "
-            "--trust-outdated NAME`."
+            f"No answer from {', '.join(missed_names)}. Such a node still accepts the old keys, "
+            f"and others may refuse it, until you copy its bundle from {cluster} to it or run "
+            "`protoblend secrets rotate nodes --trust-outdated NAME`."
         )
     if loaded_cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate:
         print_line(

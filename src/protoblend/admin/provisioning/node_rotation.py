@@ -125,6 +125,8 @@ async def rotate_node_keys(
         try:
             await client.set_node_keys(node, keys)
         except ProblemError as error:
+            if node.name in healthy_names and await is_skipped(node.name):
+                return
             del states[node.name]
             if node.name in required_names or not _has_majority(nodes, states):
                 raise
@@ -160,6 +162,17 @@ async def rotate_node_keys(
                 ready_names.discard(name)
                 _require_answers(client, nodes, states)
                 report(f"Continuing without {name}: no answer for {MAX_SILENCE_SECONDS:g} s.")
+
+    async def is_skipped(name: str) -> bool:
+        """Wait until the node answers, or has been silent for too long."""
+
+        def is_decided(status: ClusterStatus) -> bool:
+            skip_silent_nodes(status)
+            silent_names = *status.silent_aggregators, *status.silent_workers
+            return name not in states or name not in silent_names
+
+        await wait_for_status(client, is_decided, f"{name} answers", READY_TIMEOUT_SECONDS)
+        return name not in states
 
     def are_nodes_ready(status: ClusterStatus) -> bool:
         skip_silent_nodes(status)
