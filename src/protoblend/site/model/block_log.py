@@ -48,10 +48,11 @@ def encode_entry(key: Keys, row_number: Keys, noise_level: Keys) -> Keys:
 
 
 def find_memberships(log: LabelLog, keys: Integers) -> Memberships:
-    indices, memberships = log.find_first_indices(keys), np.full((4, len(keys)), NO_BLOCK)
+    (indices, codes), memberships = log.find_first_entries(keys), np.full((4, len(keys)), NO_BLOCK)
     if (is_found := indices >= 0).any():
-        entries, indices = log.to_array(), indices[is_found]
-        bounds, codes = _list_bounds(entries), entries[indices] & LABEL_MASK
+        # By chunk, which bounds temporary memory.
+        ends = (chunk.start + _list_bounds(chunk.to_array())[1:] for chunk in log.chunks)
+        bounds, indices, codes = np.concatenate([[0], *ends]), indices[is_found], codes[is_found]
         positions = bounds.searchsorted(indices, "right")
         starts, sizes = bounds[positions - 1], bounds[positions] - bounds[positions - 1]
         memberships[:, is_found] = starts, sizes, codes & _ROW_MASK, codes >> _ROW_BITS
@@ -95,7 +96,7 @@ def join_blocks(log: LabelLog, samples: NDArray[np.void], keys: Integers) -> Lab
             members.clear()
     old_entries, new_entries = log.to_array(), np.array(entries, np.int64)
     is_replaced = np.zeros(len(old_entries), bool)
-    is_replaced[log.find_first_indices(new_entries & ~LABEL_MASK)] = True
+    is_replaced[log.find_first_entries(new_entries & ~LABEL_MASK)[0]] = True
     return LabelLog().append_entries(np.append(old_entries[~is_replaced], new_entries))
 
 
@@ -112,7 +113,7 @@ def rename_members(log: LabelLog, new_keys: Mapping[int, int]) -> LabelLog:
 def merge_block_logs(log: LabelLog, other: LabelLog) -> LabelLog:
     """Add the blocks of `other`. A member of `log` stays in its block, so its other one is void."""
     entries = other.to_array()
-    is_new, bounds = log.find_first_indices(entries & ~LABEL_MASK) < 0, _list_bounds(entries)
+    is_new, bounds = log.find_first_entries(entries & ~LABEL_MASK)[0] < 0, _list_bounds(entries)
     if not is_new.any():
         return log
     has_new_member = np.logical_or.reduceat(is_new, bounds[:-1])

@@ -69,14 +69,15 @@ class LabelLog(NamedTuple):
             np.copyto(labels, entries & LABEL_MASK, where=entries | mask == keys | mask)
         return labels
 
-    def find_first_indices(self, keys: Integers) -> Integers:
-        """Return the index of each key's first entry, or -1."""
-        indices = np.full(len(keys), -1)
+    def find_first_entries(self, keys: Integers) -> tuple[Integers, Integers]:
+        """Return the index of each key's first entry, or -1, and that entry's label or code."""
+        indices, codes = np.full((2, len(keys)), -1)
         for start, entries, offsets, _ in reversed(self.chunks):
             positions = entries.searchsorted(keys).clip(max=len(entries) - 1)
             is_found = entries[positions] & ~LABEL_MASK == keys
             indices[is_found] = start + offsets[positions[is_found]].astype(np.int64)
-        return indices
+            codes[is_found] = entries[positions[is_found]] & LABEL_MASK
+        return indices, codes
 
     def to_array(self) -> Integers:
         """Return all entries in order of arrival."""

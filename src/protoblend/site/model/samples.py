@@ -234,7 +234,7 @@ class SampleStore:
 
     def find_block_members(self, samples: NDArray[np.void]) -> Booleans:
         """Mark the `samples` that were ever in a complete block."""
-        return np.asarray(self.block_log.find_first_indices(_get_member_keys(samples)) >= 0)
+        return np.asarray(self.block_log.find_first_entries(_get_member_keys(samples))[0] >= 0)
 
     def take_index(self) -> tuple[dict[int, Sample], BlockIndex]:
         """Return the samples by key, and their blocks. The caller may change both."""
