@@ -54,6 +54,8 @@ class BlockIndex:
         """A block's life is extended by a pseudorandom number of samples below `max_extension`."""
         self._log_length, self._max_extension = log_length, max_extension
         self._new_entries: list[int] = []
+        # By key: the block of each withdrawn member in `_new_entries`.
+        self._vacated_blocks: dict[int, int] = {}
         self._open_blocks: list[list[Sample]] = [[] for _ in range(CLASS_COUNT)]
         # By key: the withdrawn members of open blocks.
         self._vacancies = {
@@ -72,11 +74,11 @@ class BlockIndex:
 
     def add_sample(self, sample: Sample) -> None:
         """A sample that has a `block` returns to it."""
+        sample.block = self._vacated_blocks.pop(sample.key, sample.block)
         if sample.block != NO_BLOCK:
             self._join_group(sample)
             return
-        if vacancy := self._vacancies.pop(sample.key, None):
-            self._open_blocks[vacancy.queue].remove(vacancy)
+        if vacancy := self._fill_vacancy(sample.key):
             sample.queue = vacancy.queue
         self._join_open_block(sample)
 
@@ -100,8 +102,9 @@ class BlockIndex:
             self._join_group(sample)
 
     def set_key(self, sample: Sample, key: int) -> None:
-        """The caller renames the sample in the log of blocks."""
+        """The caller renames the sample in the log of blocks, and then builds a new index."""
         sample.key = key
+        self._fill_vacancy(key)
         if sample.block != NO_BLOCK:
             # The key decides the expiry.
             self.set_label(sample, sample.label)
@@ -124,13 +127,18 @@ class BlockIndex:
 
     def flush_blocks(self, log: LabelLog) -> LabelLog:
         """Return `log` with the blocks that were completed since the last call."""
-        entries, self._new_entries = self._new_entries, []
+        entries, self._new_entries, self._vacated_blocks = self._new_entries, [], {}
         return log.append_entries(np.array(entries, np.int64)) if entries else log
 
     def export_vacancies(self) -> Integers:
         """Return the index, key, digest and queue of each withdrawn member of an open block."""
         rows = [(old.index, old.key, old.digest, old.queue) for old in self._vacancies.values()]
         return np.array(sorted(rows), np.int64).reshape(-1, 4)
+
+    def _fill_vacancy(self, key: int) -> Sample | None:
+        if vacancy := self._vacancies.pop(key, None):
+            self._open_blocks[vacancy.queue].remove(vacancy)
+        return vacancy
 
     def _join_open_block(self, sample: Sample) -> None:
         members = self._open_blocks[sample.queue]
@@ -154,7 +162,7 @@ class BlockIndex:
         for member in members:
             member.block = self._log_length
             if member.label == NO_LABEL:
-                del self._vacancies[member.key]
+                self._vacated_blocks[member.key] = self._vacancies.pop(member.key).block
             else:
                 self._join_group(member)
         self._new_entries += entries

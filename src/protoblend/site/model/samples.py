@@ -432,7 +432,9 @@ class _Editor:
             self._correction_count,
             self._run,
         )
-        result._spare_indexes.append((self._samples, self._blocks))
+        # A new key may have a block already.
+        if not self._new_keys:
+            result._spare_indexes.append((self._samples, self._blocks))
         return result
 
 

@@ -178,6 +178,14 @@ def test_blocks_do_not_depend_on_how_calls_split_corrections(seed):
     assert 0.3 < compute_max_leverage(prototypes) < 1 / 3 + 1e-3
 
 
+def test_withdrawn_sample_returns_to_a_block_that_the_same_call_completes():
+    model = SiteModel(create_encoder(SAMPLE_COUNT))
+    model.add_samples(ONE_HOT[:2], [1, 1])
+    model.set_labels(ONE_HOT[:1], [-1])
+    model.add_samples(ONE_HOT[[2, 0, 3, 4, 5]], 5 * [1])
+    assert model.build_upload().sample_counts == (6,)
+
+
 def test_identifiers_that_name_other_rows_after_a_reset_form_new_blocks():
     model = SiteModel(create_encoder(SAMPLE_COUNT))
     model.add_samples(ONE_HOT[:6], [1, 2] * 3, ids=range(6))
@@ -327,6 +335,22 @@ def test_random_calls_leave_a_valid_store(monkeypatch, feature_count):
         model = restarted if random.random() < 0.3 else model
         keys = model.sample_store.samples["key"]
         assert len(set(keys)) == len(keys) <= 25
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_restart_changes_no_block(monkeypatch, seed):
+    """A sample without a time gets the key of one that was withdrawn, or added before a reset."""
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 12)
+    random, rows = np.random.default_rng(seed), np.eye(4)
+    model = restarted = SiteModel(create_encoder(4), noise_secret=b"secret")
+    for _ in range(40):
+        labels, times = random.choice([-1, 0, 0, 1], 3), random.choice([np.nan, 1, 2], 3)
+        arguments = rows[random.integers(4, size=3)], labels, times
+        restarted = SiteModel.from_records(restarted.export_records())
+        assert restarted.set_labels(*arguments) == model.set_labels(*arguments)
+        assert dict(restarted.export_records()) == dict(model.export_records())
+        if random.random() < 0.2:
+            model = restarted = model.create_successor(model.encoder)
 
 
 def test_copies_of_a_model_add_samples_independently():
