@@ -31,10 +31,10 @@ under its old label, and returns under a new one. That replaced `restore_samples
 
 A block is complete at three *distinct* rows, and a repeated row joins it with its full weight. So the
 prototype is the class's mean, and a held reading changes nothing until two other rows follow.
-[Noise](sample-noise.md) makes the sum of such a block safe. A correction dissolves its block, and the
-samples join new ones. Every block therefore has one label, and eviction is a heap for each class.
+[Noise](sample-noise.md) makes the sum of such a block safe. At first a correction dissolved its block.
+That revealed more than 0.3.1, so [a sample now keeps its block](block-log.md). Eviction is a heap for each class.
 
-All but the last two distinct rows of a class are published, unless their block has a faulty sample.
+Without corrections, all but the last two distinct rows of a class are published, unless their block has a faulty sample.
 Without the noise, twelve generated cases and six of Wi-CaL gave exactly the errors of 0.3.1.
 
 ## Imported labels
@@ -71,6 +71,8 @@ CPU seconds and peak memory of `benchmarks/samples.py`: three alternating runs o
 | Samples of 8 integers | 23.4 to 26.9 s, 132 MB | 14.5 to 15.5 s, 80 MB |
 | Rows of 8 integers, then labels | 27.7 to 31.1 s, 406 MB | 15.5 to 19.5 s, 334 MB |
 | Rows of 256 floats, then labels | 13.5 to 14.7 s, 420 MB | 4.1 to 4.3 s, 295 MB |
+
+That was before the log of blocks, which [adds time and memory](block-log.md#cost).
 
 The first version rebuilt its index of blocks in each call, so one sample took 7.3 ms in a full window,
 against 2.0 ms. A store now hands the index to its successor: 0.8 ms. The noise of a full window takes

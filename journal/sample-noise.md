@@ -7,6 +7,10 @@ samples [gave all four within 2e-7](bug-sample-leak-after-reset.md). Keeping eac
 through corrections and resets also left samples unpublished, and needed most of the rules that
 [sample-keys](sample-keys.md) removes.
 
+The first version relied on noise alone after a correction or a reset, and the tables below describe it.
+[The log of blocks](block-log.md) has since restored the exact guarantee, so no sample has a later block.
+The higher noise remains for a row that is most of its block.
+
 ## Options
 
 | Option | Result |
@@ -84,7 +88,5 @@ learn the weights more equations. In first blocks it would weaken every site, so
 ## Limits
 
 - After deletions, the common factor is recovered within 0.06. What the features do not share stays hidden.
-- In 0.3.1, no combination of uploads separated a sample from its block, also through corrections. That now
-  holds until a correction or a reset moves the sample. After that, noise protects it.
 - The noise shows a little about the spread of a block, and is 0 in a feature that is constant in it.
 - Blocks that an earlier version published exactly stay exact, so an upgrade changes no prototype of theirs.
