@@ -98,10 +98,17 @@ async def test_upload_survives_damage_to_the_end_of_one_write_ahead_log(create_c
     cluster.start_nodes("node2", "node3")
     # A member that etcd refuses to start, or whose database differs, needs node1 to be replaced.
     deadline = time.monotonic() + (180 if damage == "unapplied-tail" else OBSERVATION_SECONDS)
+    path = "/v1/sites/bus/rounds/1/uploads/1"
     while time.monotonic() < deadline and not cluster.local.is_ready("node3"):
+        # A node can serve while it is not ready.
+        for name in ("node2", "node3"):
+            with contextlib.suppress(ConnectionRefusedError):
+                status, body = call_node(config, tokens["bus"], "GET", path, None, name)
+                assert status == 503 or body == receipt
         await asyncio.sleep(0.2)
     if damage == "unapplied-tail" or cluster.local.is_ready("node3"):
-        check_receipt(config, tokens["bus"], receipt, "node3")
+        for name in ("node2", "node3"):
+            check_receipt(config, tokens["bus"], receipt, name)
     cluster.start_nodes("node1")
     await cluster.wait_until_ready()
     receipts = [receipt, *await asyncio.to_thread(send_uploads, config, tokens, 2)]

@@ -157,20 +157,27 @@ async def test_a_killed_node_of_an_earlier_release_keeps_its_last_receipt(tmp_pa
         tokens = await asyncio.to_thread(run_cli_json, *command, env=environment)
         await cluster.kill_nodes("node3")
         await asyncio.to_thread(run_round, config, tokens)
+        (_, receipt) = await asyncio.to_thread(send_uploads, config, tokens)
+        path, digest = "etcd/member/snap/db", bytes.fromhex(receipt["digest"])
+        await wait_until(
+            lambda: digest in (cluster.get_data_directory("node1") / path).read_bytes()
+        )
+        # etcd writes its database only twice a second.
+        await asyncio.sleep(1)
         copy = await cluster.copy_data_directory("node1")
-        await asyncio.to_thread(send_uploads, config, tokens)
+        await asyncio.to_thread(send_uploads, config, tokens, 2)
         await cluster.kill_nodes("node1", "node2")
     finally:
         local.stop()
-    # etcd writes its database only twice a second.
-    path = "etcd/member/snap/db"
     shutil.copyfile(copy / path, cluster.get_data_directory("node1") / path)
     for name in ("node1", "node2"):
         disks = read_survivor(cluster, name, tmp_path)
         assert not disks.log_failures
-        assert (disks.state.round, disks.state.open_round.upload_count) == (2, 2)
+        assert (disks.state.round, disks.state.open_round.upload_count) == (2, 4)
     shutil.rmtree(cluster.get_data_directory("node1") / "etcd/member/wal")
-    assert "write-ahead log is missing" in read_survivor(cluster, "node1", tmp_path).log_failures[0]
+    disks = read_survivor(cluster, "node1", tmp_path)
+    assert "write-ahead log is missing" in disks.log_failures[0]
+    assert disks.state.open_round.upload_count == 2
 
 
 async def test_disks_that_are_emptied_in_use_name_the_recovery(create_cluster, tmp_path):

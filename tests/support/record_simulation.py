@@ -6,6 +6,8 @@ the voters change, and several etcd leaders propose different entries for one in
 
 import random
 
+import msgspec
+
 from protoblend.commit_log.record.chain import (
     EMPTY_ENTRY,
     NULL_POSITION,
@@ -51,7 +53,8 @@ class Node:
 
     def start_flush(self):
         record, chain = self.record, self.record.chain
-        if self.disk_id and not self.flush_end and record.durable_index < chain.last_index:
+        stored_published_index = self.frames[-1].published_index if self.frames else 0
+        if self.disk_id and not self.flush_end and record.needs_frame(stored_published_index):
             needs_base = record.durable_index < chain.base_index
             self.frames.append(record.create_frame(is_base=needs_base))
             self.flush_end = chain.get_position(chain.last_index)
@@ -135,7 +138,9 @@ class Simulation:
                 self.receive_message(*item)
 
     def receive_message(self, node, message, sender, reads):
-        """`sender` is None for an answer."""
+        """`sender` is None for an answer. The size limit can cut a message after any entry."""
+        if self.random.random() < 0.1:
+            message = msgspec.structs.replace(message, entries=message.entries[:1])
         common = node.record.merge_message(message)
         assert not node.record.is_contradicted_by(message), "two nodes confirmed different entries"
         if sender:
@@ -160,8 +165,9 @@ class Simulation:
                 voters = entry.decode().split()[2:]
             if index == len(self.states):
                 self.states.append((position, voters))
-                self.last_published_index = index if kind else self.last_published_index
                 self.check_durability(position, previous_voters)
+                self.last_published_index = index if kind else self.last_published_index
+                self.check_publication()
             assert self.states[index] == (position, voters), "two nodes applied different entries"
         record.set_applied(position, voters)
 
@@ -169,6 +175,14 @@ class Simulation:
         holders = {node.disk_id for node in self.nodes if position in node.list_stored_positions()}
         count = len((holders | self.lost_ids).intersection(voters))
         assert 2 * count > len(voters), "an applied entry is not on a majority"
+
+    def check_publication(self):
+        """Every majority must tell a reader of the last published entry, also after crashes."""
+        index = self.last_published_index
+        voters = self.states[max(index - 1, 0)][1]
+        holders = {n.disk_id for n in self.nodes if n.record.get_max_publication_index() >= index}
+        count = len((holders | self.lost_ids).intersection(voters))
+        assert 2 * count > len(voters), "a publication is not on a majority"
 
     def start_read(self, node):
         is_published_only = self.random.random() < 0.5
@@ -192,6 +206,7 @@ class Simulation:
             del node.frames[self.random.randint(node.synced_count, len(node.frames)) :]
             node.head_count = self.random.randint(0, node.head_count)
         node.restart()
+        self.check_publication()
 
     def lose_disk(self, node):
         """The guard detects a rollback, so the node comes back under a new identifier."""

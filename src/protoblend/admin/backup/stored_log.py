@@ -18,6 +18,7 @@ import msgspec
 
 from protoblend.commit_log.etcd_log import KeyValue, decode_entry, get_key_prefix
 from protoblend.config.node import NodeBundle
+from protoblend.membership.etcd.empty_wal import create_empty_wal
 from protoblend.membership.etcd.exits import find_exit_message
 from protoblend.membership.etcd.process import ETCD_ENVIRONMENT, find_etcd_program
 
@@ -88,19 +89,24 @@ class StoredLog:
 
 @contextlib.contextmanager
 def open_stored_log(
-    bundle: NodeBundle, member_directory: Path, scratch_directory: Path
+    bundle: NodeBundle, member_directory: Path, scratch_directory: Path, *, replays_wal: bool
 ) -> Iterator[StoredLog]:
-    """Raises `ValueError`, `OSError`, or `ConfigError` if etcd is not installed."""
+    """Raises `ValueError`, `OSError`, or `ConfigError` if etcd is not installed.
+
+    etcd does not start on a damaged write-ahead log. Without `replays_wal`, it reads its database.
+    """
     program = find_etcd_program(bundle)
     with contextlib.ExitStack() as stack:
         copy = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=scratch_directory)))
         # The path of a socket must be short.
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        for name, pattern in ("wal", "*.wal"), ("snap", "*"):
-            (copy / "member" / name).mkdir(parents=True)
+        for name, pattern in [("wal", "*.wal"), ("snap", "*")] if replays_wal else [("snap", "db")]:
+            (copy / "member" / name).mkdir(0o700, parents=True)
             for path in (member_directory / name).glob(pattern):
                 shutil.copyfile(path, copy / "member" / name / path.name)
-        if not any(copy.glob("member/wal/*.wal")):
+        if not replays_wal:
+            create_empty_wal(copy / "member/wal", 1, 1)
+        elif not any(copy.glob("member/wal/*.wal")):
             raise ValueError("etcd's write-ahead log is missing")
         flags = [
             *("--force-new-cluster", f"--data-dir={copy.resolve()}", "--logger=zap"),

@@ -198,11 +198,13 @@ def _apply_etcd_logs(
     """Apply the entries below feature level 5. Return the last index and `Disks.log_failures`."""
     failures: list[str] = []
     later_entries: list[bytes] = []
-    for disk in disks:
+    # A disk that fails is read again after the others, without its write-ahead log.
+    attempts = [(disk, True) for disk in disks]
+    for disk, replays_wal in attempts:
         directory = disk.store.directory.parent / MEMBER_DIRECTORY
         try:
             with open_stored_log(
-                load_node_bundle(disk.bundle), directory, scratch_directory
+                load_node_bundle(disk.bundle), directory, scratch_directory, replays_wal=replays_wal
             ) as log:
                 for index, entry in log.iterate_entries(log_index):
                     _apply_entry(state, entry)
@@ -212,7 +214,9 @@ def _apply_etcd_logs(
                 if log.last_index >= log_index:
                     later_entries += log.list_later_entries()
         except (OSError, ValueError, ConfigError, msgspec.DecodeError) as error:
-            failures.append(f"Cannot read the whole commit log in {directory}: {error}.")
+            if replays_wal:
+                failures.append(f"Cannot read the whole commit log in {directory}: {error}.")
+                attempts.append((disk, False))
     for entry in later_entries:
         _apply_entry(state, entry)
     return log_index, failures

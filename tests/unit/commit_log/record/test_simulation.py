@@ -2,6 +2,7 @@
 
 import os
 
+import msgspec
 import pytest
 
 from protoblend.commit_log.record.rules import CommitRecord, RecordRead
@@ -64,6 +65,17 @@ class CountOutdatedVoters(CommitRecord):
 
 class SkipPublication(CommitRecord):
     def get_visible_index(self):
+        return self.confirmed_index
+
+
+class PublishOnOneConfirmation(CommitRecord):
+    def merge_message(self, message):
+        index = message.confirmed_index
+        return super().merge_message(msgspec.structs.replace(message, published_index=index))
+
+
+class PublishBeforeFsync(CommitRecord):
+    def _get_publication_index(self):
         return self.confirmed_index
 
 
