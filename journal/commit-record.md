@@ -41,7 +41,7 @@ and B receive the same messages in both cases. So they wait for C. This needs da
 `tests/support/record_simulation.py` runs the rules on 2 to 5 aggregators and a worker, with up to three etcd
 histories. Messages are lost, repeated and delayed. Nodes pause, crash, lose power and lose disks, flushes fail, and
 the voters change. It checks agreement, durability on a majority, current reads, and progress once the faults end.
-20,000 seeds of 1,500 steps pass (`RECORD_SEED_COUNT=20000`), and it catches each of ten seeded defects.
+20,000 seeds of 1,500 steps pass (`RECORD_SEED_COUNT=20000`), and it caught each of ten seeded defects.
 
 | What a test found | Fix |
 |---|---|
@@ -52,6 +52,20 @@ the voters change. It checks agreement, durability on a majority, current reads,
 
 The last one was a wrong guess: we had expected etcd always to keep an equal majority. Release 0.3.1 noticed that damage
 before the member started.
+
+## What an independent test found
+
+| Finding | Fix |
+|---|---|
+| Three real full disks (tmpfs) and a restart: etcd could not repair its log, which counts as damage. Two nodes marked their disks as lost within one second, and the cluster needed `recover`. Each had seen a quorum, because a failure of etcd takes seconds to show | A crashing member's disk stays intact, and votes, until the others have committed its admission |
+| A record that was truncated in use was read only by the next start. Two such disks made a full restart a lost majority | Verify the files every 10 s, and write them again from memory. A rejoin would also work, but only for a minority |
+| After a disk had failed across a compaction, its record started at a checkpoint that no other node had. Without that file, the node waited for the next checkpoint | A base frame holds the whole chain, which starts at a shared checkpoint |
+| That failing disk appended the whole state 20 times a second | The retry delay doubles, up to 8 s |
+| A node that reached etcd but no other record collected entries without a limit | It stops polling at 1,000 unconfirmed entries |
+| `recover` kept 0 of 30 receipts from a disk of 0.3.1 with 64 damaged bytes in etcd's log. Release 0.3.1 kept all | Read the database with an empty log |
+| The simulation missed two defects of the publication in 1,200 seeds, because only a read in a short interval shows them | It checks each publication directly, and catches both. It also cuts messages short |
+
+The first one shows the limit of injected errors: they reach the node's writes, but not etcd's.
 
 ## A diverged member
 

@@ -100,9 +100,9 @@ async def test_upload_survives_damage_to_the_end_of_one_write_ahead_log(create_c
     deadline = time.monotonic() + (180 if damage == "unapplied-tail" else OBSERVATION_SECONDS)
     path = "/v1/sites/bus/rounds/1/uploads/1"
     while time.monotonic() < deadline and not cluster.local.is_ready("node3"):
-        # A node can serve while it is not ready.
+        # A node can serve while it is not ready. Before it listens, its proxy closes connections.
         for name in ("node2", "node3"):
-            with contextlib.suppress(ConnectionRefusedError):
+            with contextlib.suppress(OSError):
                 status, body = call_node(config, tokens["bus"], "GET", path, None, name)
                 assert status == 503 or body == receipt
         await asyncio.sleep(0.2)

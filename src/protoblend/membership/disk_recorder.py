@@ -135,6 +135,8 @@ class DiskStateRecorder:
         """Record that the disk must rejoin, and with `progress` that it has been admitted."""
         async with self._lock:
             self._writer.close_files()
+            # If a write fails, only `load_disk` opens the record again.
+            self.distrust_disk()
             record = msgspec.structs.replace(self.disk.record, phase="lost", record_location=0)
             if progress is not None:
                 record = msgspec.structs.replace(record, progress=progress, node_name=self._name)

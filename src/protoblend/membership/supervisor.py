@@ -180,7 +180,8 @@ class Supervisor:
             decision = Decision(Action.REJOIN, conflict)
         is_crashing = self._crash_count >= _MAX_CRASH_COUNT
         if decision.action is Action.START and is_crashing and self._admission.has_quorum():
-            return Decision(Action.INVALIDATE, "the etcd member crashes on these files, or differs")
+            # Only a committed admission proves that the others have a quorum without this member.
+            return Decision(Action.REJOIN, "the etcd member crashes on these files, or differs")
         if decision.action is Action.REJOIN and has_lost_majority(names, {**reports, name: own}):
             return Decision(Action.REJOIN, f"{decision.reason}; {_LOST_MAJORITY_ADVICE}")
         return decision

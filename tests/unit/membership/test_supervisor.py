@@ -5,7 +5,7 @@ import errno
 import itertools
 import shutil
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -143,8 +143,20 @@ async def test_an_exit_for_another_reason_than_damage_keeps_the_disk(node, exit_
 async def test_a_damaged_or_removed_member_is_replaced_after_three_exits(node, is_removed):
     node.exit = (0, "") if is_removed else (2, DAMAGE_MESSAGE)
     node.members.has_own_member.return_value = not is_removed
-    await node.make_attempts(4)
-    assert (len(node.processes), node.disk.load()[0]) == (3, "lost")
+    async with Gate(node.admission, "backfill").hold(node.make_attempts(4)):
+        assert (len(node.processes), node.disk.load()[0]) == (3, "lost")
+
+
+async def test_a_crashing_member_keeps_its_disk_until_an_admission_is_committed(node):
+    """When every member crashes, as on full disks, `has_quorum` stays true for some seconds."""
+    node.exit = (1, "failed to repair WAL: unexpected EOF")
+    node.admission.begin_admission.side_effect = UnavailableError("no quorum")
+    await node.make_attempts(6)
+    assert node.admission.begin_admission.await_count
+    assert (node.recorder.get_disk_id(), node.disk.load()[0]) == (node.disk_id, "intact")
+    node.admission.has_quorum.return_value = False
+    await node.make_attempts(1)
+    assert len(node.processes) == 4
 
 
 @pytest.mark.parametrize("has_quorum", [False, True])
@@ -217,6 +229,15 @@ async def test_no_member_starts_on_a_disk_that_fails_writes(node):
     await node.make_attempts(2)
     assert "data directory: Input/output error" in node.supervisor.waiting_reason
     assert node.processes == []
+
+
+async def test_a_disk_votes_again_after_its_invalidation_has_failed(node):
+    await node.recorder.load_disk()
+    with patch.object(node.disk, "save", side_effect=TimeoutError), pytest.raises(TimeoutError):
+        await node.recorder.invalidate_disk()
+    node.exit = (-9, "")
+    await node.make_attempts(1)
+    assert node.recorder.get_disk_id() == node.disk_id
 
 
 async def test_a_rejoin_changes_nothing_until_its_admission_is_committed(node):
