@@ -34,9 +34,22 @@ Wrong guess: that only the fallback searches were at fault, as the known cases s
 passed all their tests, and left 62% of the gross errors. Another wrong guess: that the last 13 came from wrong
 rows. They were masking noise, whose size followed a fleet scale that the faulty site had inflated.
 
-The range is 8 times the typical distance, which was the only value tried. It grows with the square root of the
-count, halfway between a straight and a saturated curve. The undone checks of slopes had removed the healthy
+The range is 8 times the typical distance, which was the only value tried. The undone checks of slopes had removed the healthy
 holders of saturating curves, which a third of these fleets have.
+
+**The first range removed healthy classes.** It grew with the square root of the count, halfway between a straight and a
+saturated curve. Another generator drew 400 healthy fleets of up to six cohorts, 30% of them with a convex or sigmoid curve.
+Where most holders had only the lowest counts, the range ended below the full holders' rows.
+
+| Growth above a holder's classes | Healthy blends that lose a class of version 4 | Gross errors, faults of 100 or more | Faults of 30 to 100 |
+|---|---|---|---|
+| Version 4 | | 1,081 of 17,156 | 369 of 6,810 |
+| Count to the power 0.5 | 344 | 0 | 118 |
+| 0.75 | 88 | | |
+| **1** | 15 | 0 | 195 |
+| 1.25 | 13 | | |
+
+So the wider range passes more moderate faults, but still fewer than version 4. Straight and saturating curves lost no class in any row.
 
 A cohort can hold two distant groups, such as two kinds of hardware without a `hardware` tag. So only a site that
 is itself well inside its range refuses rows outside one. The distant group keeps its peers.
@@ -47,6 +60,10 @@ Two sites with the classes 0 to 2 gave each other an occupied class, so [neither
 Now a site searches again if most of its nearest three peers hold only class 0 and its cohort has more classes.
 Searching again with the old fleet scale failed, because the two sites were each other's only neighbours. The
 second search therefore measures the scale without the empty rooms, and its blend counts only if it loses no class.
+
+That blend comes from more distant peers. Among 29,196 healthy sites of the other generator, version 5 gave 677 new classes within 3
+people of their curve, and 46 some that were off by 6 or more. It moved the other classes of 202 sites over 0.5 people away from the curve, and those of 66
+as much nearer. These counts are from the first range.
 
 ## Tags without a room type
 

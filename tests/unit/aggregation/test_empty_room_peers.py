@@ -245,3 +245,22 @@ def test_distant_group_with_the_same_tags_keeps_its_peers(has_mean):
     )
     uploads = create_sites(range(20), CLASSES) | distant
     assert {blend.classes for blend in compute_blends(uploads).values()} == {CLASSES}
+
+
+@pytest.mark.parametrize(
+    "signal",
+    [np.arange(21) ** 1.5, 20 / (1 + np.exp((6 - np.arange(21)) / 1.5))],
+    ids=["convex", "sigmoid"],
+)
+def test_curve_with_a_slow_start_keeps_its_high_classes(signal):
+    """Most holders have only the lowest counts, whose steps are far smaller than the later ones."""
+    rng = np.random.default_rng(0)
+    curve = np.outer(signal, rng.normal(size=16))
+    class_counts = [1] * 4 + [3] * 8 + [21] * 3
+    uploads = {
+        f"bus-{index}": create_upload(
+            "default", range(count), [30] * count, rng.normal(curve[:count], 0.05), BUS_TAGS
+        )
+        for index, count in enumerate(class_counts)
+    }
+    assert compute_blends(uploads)["bus-0"].classes == tuple(range(21))

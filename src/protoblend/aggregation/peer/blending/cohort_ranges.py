@@ -28,9 +28,12 @@ _MAX_DISTANCE_RATIO = 64.0
 _INSIDE_SHARE = 0.25
 # The number of a cohort's sites from which each median is taken.
 _SAMPLE_SIZE = 31
-# By row. A squared distance grows with the square of the count, or not at all once the signal
-# saturates. Growth in proportion to the count is within a factor of 20 of both.
-_GROWTH = np.maximum(np.arange(ROW_COUNT), 1.0)
+# `[row, occupied class]`: the count of the row over that of the class. Row 0 counts as one person.
+_COUNT_RATIOS = np.maximum(np.arange(ROW_COUNT), 1.0)[:, None] / np.arange(1, CLASS_COUNT)
+# Predicts a row's squared distance from that of a class. Upwards it grows as on a straight curve,
+# because the classes that most holders share may be a slow start. Downwards it falls in proportion
+# to the count, which is within a factor of 20 of both a straight and a saturated curve.
+_GROWTH = _COUNT_RATIOS * np.maximum(_COUNT_RATIOS, 1.0)
 
 
 class CohortRanges:
@@ -80,9 +83,9 @@ class CohortRanges:
         )
         # A median within each holder, and then over the holders: neither a row nor a site moves it.
         is_held = holders[:, 1:] != 0
-        rates = np.sort(np.where(is_held, distances[:, 1:] / _GROWTH[1:CLASS_COUNT], np.inf))
-        rate = compute_lower_median(rates[range(len(rates)), (is_held.sum(axis=1) - 1) // 2], 0.0)
-        typical_distances = compute_lower_median(spread, 0.0) + rate * _GROWTH
+        predictions = np.sort(np.where(is_held[:, None], distances[:, None, 1:] * _GROWTH, np.inf))
+        medians = predictions[range(len(holders)), :, (is_held.sum(axis=1) - 1) // 2]
+        typical_distances = compute_lower_median(spread, 0.0) + compute_lower_median(medians, 0.0)
         self._limits[cohort] = _MAX_DISTANCE_RATIO * typical_distances
 
     def _measure_distances(self, addresses: Integers, cohorts: Integers) -> Floats:
