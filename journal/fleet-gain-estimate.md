@@ -67,6 +67,12 @@ drown one large round.
 
 Counting the loss of a blend as a change, but not its return, would add up to a fall in a site that flips. Neither counts.
 
+## Without an estimate
+
+An upgraded cluster with 40 sites of 0.3.1 still said "Sharing hurts", for a measured loss of 0.04 people. Once half of the sites ran 0.4.0, the
+estimate was a gain of 1.0. Nodes are upgraded before sites, so every fleet passes through that state. A measured loss is now a verdict only if it
+outweighs a gain of 0.5 people at each unmeasured site. That value is below the pilots' mean gain, and no other was tried.
+
 ## Absent sites
 
 95 sites had constant gains. When only 3 uploaded, the chart fell from +0.16 to -0.15. And once 60 buses with falling

@@ -334,7 +334,7 @@ def test_every_node_builds_the_same_view(api):
 
 def test_the_top_says_whether_sharing_helps(local, page):
     expect(page.locator("#report li")).to_contain_text(
-        ["error is 1.70 people", "unreliable at 3 of", "5% of the participating sites are"]
+        ["error is 1.70 people", "unreliable at 3 of", "5% of the sites are"]
     )
     expect(page.locator("#report")).to_contain_text("2 of the sites reported a duplicate site ID")
     expect(page.locator("#report .answer")).to_be_in_viewport()

@@ -40,6 +40,8 @@ from protoblend.protocol.reports import (
 _DECIMAL_COUNT = 4
 # A larger change of the gain that is within its margin is no evidence that the gain is steady.
 _MAX_STEADY_CHANGE = 0.1
+# In people: what a site with too few labels to measure its gain may well gain.
+_POSSIBLE_UNMEASURED_GAIN = 0.5
 _MIN_POINT_COUNT = 24
 # These describe a state, which an average over rounds would misstate.
 _LATEST_FIELDS = tuple(
@@ -82,7 +84,7 @@ def build_report(history: list[Period], shortlists: Shortlists, start_time: floa
         estimated_count = latest.estimated_count // latest.round_count if latest.has_estimate else 0
         estimated_change = _compute_rounded_ratio(tally.estimated_change_sum, estimated_count)
         if estimated_change is None:
-            verdict = _judge_gain(outcome.gain, outcome.gain_margin)
+            verdict = _judge_measured_gain(outcome)
             trend = _judge_trend(change, *(_compute_outcome(half, key) for half in halves))
         else:
             verdict = _judge_gain(outcome.estimated_gain, outcome.estimated_gain_margin)
@@ -187,6 +189,14 @@ def _judge_gain(gain: float | None, margin: float | None) -> Verdict:
     if margin is None or abs(gain) <= max(margin, MIN_GAIN):
         return "unclear"
     return "helping" if gain > 0 else "hurting"
+
+
+def _judge_measured_gain(outcome: Outcome) -> Verdict:
+    """The unmeasured sites gain the most, so a small loss at the others is no verdict on all."""
+    verdict = _judge_gain(outcome.gain, outcome.gain_margin)
+    share, gain = outcome.unmeasured_share or 0, outcome.gain or 0
+    is_outweighed = share * _POSSIBLE_UNMEASURED_GAIN + (1 - share) * gain > 0
+    return "unclear" if verdict == "hurting" and is_outweighed else verdict
 
 
 def _compute_gain_changes(earlier: _Tallies, later: _Tallies) -> dict[_GroupKey, float]:

@@ -47,7 +47,7 @@ def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list
         ]
     sentences = [
         *_describe_verdict(fleet),
-        f"{fleet.helped_share:.0%} of the participating sites are helped, "
+        f"{fleet.helped_share:.0%} of the sites are helped, "
         f"{fleet.hurt_share:.0%} are hurt and {fleet.unmeasured_share:.0%} are unmeasured.",
         *context,
     ]
@@ -90,9 +90,11 @@ def _describe_verdict(fleet: GroupOutcome) -> list[str]:
     if not fleet.unmeasured_share:
         return [f"{opening} at the sites that measure it: {measured}."]
     return [
-        f"{opening} at the sites that measure it: {measured}.",
-        "The other sites may gain far more or less. An estimate for them needs 3 well-labelled "
-        "sites of version 0.4.0 or later.",
+        f"{opening}: at the sites that measure it, {measured}."
+        if fleet.verdict == "unclear"
+        else f"{opening} at the sites that measure it: {measured}.",
+        "Sites that cannot measure a gain may gain far more or less. An estimate for them needs 3 "
+        "well-labelled sites of version 0.4.0 or later.",
     ]
 
 

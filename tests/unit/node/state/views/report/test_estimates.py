@@ -89,6 +89,15 @@ async def test_without_three_scorers_the_verdict_says_which_sites_it_leaves_out(
     assert any("needs 3 well-labelled sites" in line for line in report.summary)
 
 
+@pytest.mark.parametrize(("gain", "verdict"), [(-0.04, "unclear"), (-0.9, "hurting")])
+async def test_without_an_estimate_a_loss_must_outweigh_the_unmeasured_sites(gain, verdict):
+    upload = create_site_upload("bus", range(9), mode="sharing", gain=gain, error=0.5)
+    uploads = {f"labelled-{n}": upload for n in range(16)} | create_sites("bus", 8, None)
+    report = await run_rounds([uploads])
+    assert (report.fleet.gain, report.fleet.verdict) == (gain, verdict)
+    assert report.summary[0].startswith("Sharing hurts") == (verdict == "hurting")
+
+
 async def test_a_cohort_of_few_sites_has_no_estimate_that_would_show_their_labels():
     report = await run_rounds([BUSES | create_sites("hotel", 1, "2")])
     hotel = find_cohort(report, "hotel")
