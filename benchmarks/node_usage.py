@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import json
 import os
 import subprocess
 import sys
@@ -11,13 +12,15 @@ from unittest import mock
 
 from protoblend.admin.provisioning.launcher import LocalCluster
 
+_INITIAL_CORES = sorted(os.sched_getaffinity(0))
 _CREATE_CLUSTER = """
-import pathlib, sys
+import json, pathlib, sys
 try:
     from protoblend.admin.provisioning.launcher import LocalCluster
 except ImportError:
     from protoblend.admin.launcher import LocalCluster
-LocalCluster.create(pathlib.Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3]))
+node_count, worker_count, node_options = map(json.loads, sys.argv[2:])
+LocalCluster.create(pathlib.Path(sys.argv[1]), node_count, worker_count, None, node_options)
 """
 
 
@@ -36,40 +39,38 @@ def add_cluster_arguments(parser):
 
 
 @contextlib.contextmanager
-def open_cluster(arguments):
+def open_cluster(arguments, node_options=None):
     """Yield a ready `LocalCluster`. One that was started here is deleted afterwards."""
     if arguments.cluster:
         yield LocalCluster(arguments.cluster)
         return
     with tempfile.TemporaryDirectory(prefix="protoblend-benchmark-") as directory:
         python = os.fspath(arguments.node_python)
-        counts = map(str, (arguments.nodes, arguments.workers))
-        subprocess.run([python, "-P", "-c", _CREATE_CLUSTER, directory, *counts], check=True)
+        values = map(json.dumps, (arguments.nodes, arguments.workers, node_options))
+        subprocess.run([python, "-P", "-c", _CREATE_CLUSTER, directory, *values], check=True)
         local = LocalCluster(Path(directory))
         try:
-            # The launcher starts nodes with this interpreter.
-            with mock.patch.object(sys, "executable", python):
-                if arguments.cores_per_node:
-                    _start_pinned_nodes(local, arguments.cores_per_node)
-                local.start()
+            start_nodes(local, arguments)
             local.wait_until_ready()
             yield local
         finally:
             local.stop()
 
 
-def _start_pinned_nodes(local, cores_per_node):
-    """A process inherits its parent's cores, so the parent takes each node's cores in turn."""
-    cores = sorted(os.sched_getaffinity(0))
+def start_nodes(local, arguments):
+    """Start the nodes that are not running, and pin this thread to the cores that they leave."""
+    cores, cores_per_node = _INITIAL_CORES, arguments.cores_per_node or 0
     if len(cores) <= cores_per_node * len(local.node_names):
         raise SystemExit(
             f"{len(local.node_names)} nodes of {cores_per_node} cores leave none of the "
             f"{len(cores)} available cores for the driver"
         )
-    for name in local.node_names:
-        os.sched_setaffinity(0, cores[:cores_per_node])
-        local.start_node(name)
-        cores = cores[cores_per_node:]
+    # The launcher starts nodes with this interpreter, and they inherit this thread's cores.
+    with mock.patch.object(sys, "executable", os.fspath(arguments.node_python)):
+        for name in local.node_names:
+            os.sched_setaffinity(0, cores[:cores_per_node] or cores)
+            local.start_node(name)
+            cores = cores[cores_per_node:]
     os.sched_setaffinity(0, cores)
 
 
@@ -77,6 +78,7 @@ class NodeUsage:
     """CPU time since the first sample and peak memory, for each node and its child processes."""
 
     def __init__(self, local):
+        self._local = local
         self._pids = {name: pid for name in local.node_names if (pid := local.get_pid(name))}
         # node name -> pid -> [part of the node, first CPU seconds, last CPU seconds]
         self._samples = {name: {} for name in self._pids}
@@ -90,10 +92,12 @@ class NodeUsage:
 
     def take_sample(self):
         """Call this regularly: a process that has exited keeps its last sample."""
-        for name, node_pid in self._pids.items():
+        for name in self._pids:
+            # A restarted node has a new pid.
+            node_pid = self._pids[name] = self._local.get_pid(name) or self._pids[name]
             size_bytes = 0
             with contextlib.suppress(OSError, StopIteration):
-                for pid in [node_pid, *_list_children(node_pid)]:
+                for pid in [node_pid, *list_children(node_pid)]:
                     cpu_seconds, process_bytes = _read_usage(pid)
                     part = "state process" if pid == node_pid else _name_child(pid)
                     self._samples[name].setdefault(pid, [part, cpu_seconds, 0])[2] = cpu_seconds
@@ -128,7 +132,7 @@ def _name_child(pid):
     return "etcd" if Path(f"/proc/{pid}/comm").read_text().startswith("etcd") else "front ends"
 
 
-def _list_children(pid):
+def list_children(pid):
     paths = Path(f"/proc/{pid}/task").glob("*/children")
     return [int(child) for path in paths for child in path.read_text().split()]
 

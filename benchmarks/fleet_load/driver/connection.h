@@ -1,0 +1,169 @@
+// One TLS connection to a node, with at most one HTTP/1.1 request in flight.
+#pragma once
+
+#include <arpa/inet.h>
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <strings.h>
+#include <unistd.h>
+
+#include <utility>
+
+#include "options.h"
+#include "recorder.h"
+
+constexpr double HANDSHAKE_TIMEOUT_SECONDS = 10;
+inline SSL_CTX* tls_context;
+
+// The client's only key share is of `group`. The nodes keep their host's TLS settings.
+inline void create_tls_context(const std::string& ca_path, const std::string& group) {
+    tls_context = SSL_CTX_new(TLS_client_method());
+    SSL_CTX_set_verify(tls_context, SSL_VERIFY_PEER, nullptr);
+    SSL_CTX_set_mode(tls_context, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_read_ahead(tls_context, 1);
+    X509_VERIFY_PARAM_set1_ip_asc(SSL_CTX_get0_param(tls_context), "127.0.0.1");
+    if (!SSL_CTX_load_verify_locations(tls_context, ca_path.c_str(), nullptr) ||
+        !SSL_CTX_set1_groups_list(tls_context, group.c_str()))
+        throw std::runtime_error("OpenSSL refuses ca_path " + ca_path + " or tls_group " + group);
+}
+
+struct Response {
+    // 0 if no response arrived.
+    int status = 0;
+    // The problem code, or the name of the transport failure.
+    std::string code{};
+    std::string head{}, body{};
+
+    // Returns an empty string if the header is absent.
+    std::string get_header(const std::string& name) const {
+        const char* line = strcasestr(head.c_str(), ("\r\n" + name + ": ").c_str());
+        if (!line) return "";
+        const char* value = line + name.size() + 4;
+        return {value, strcspn(value, "\r")};
+    }
+};
+using ResponseHandler = std::function<void(const Response&)>;
+
+class Connection : public EventHandler, public std::enable_shared_from_this<Connection> {
+  public:
+    static inline uint32_t established_count = 0;
+    const int node;
+
+    explicit Connection(int node) : node(node) {}
+    bool is_closed() const { return descriptor < 0; }
+    bool is_idle() const { return !is_closed() && !on_response; }
+
+    // Exhausted descriptors or ports are the driver's failure, not the cluster's, so they throw.
+    void open_socket() {
+        sockaddr_in source{AF_INET, 0, {inet_addr(get_options().source_address.c_str())}, {}};
+        uint16_t port = std::stoi(get_options().node_ports[node]);
+        sockaddr_in target{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {}};
+        int enabled = 1;
+        descriptor = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+        if (descriptor < 0 ||
+            setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled) ||
+            setsockopt(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled, sizeof enabled) ||
+            bind(descriptor, (sockaddr*)&source, sizeof source) ||
+            (connect(descriptor, (sockaddr*)&target, sizeof target) && errno != EINPROGRESS))
+            throw std::system_error(errno, std::generic_category(), "opening a connection");
+        tls = SSL_new(tls_context);
+        SSL_set_fd(tls, descriptor);
+        loop.register_handler(descriptor, weak_from_this());
+        loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, [weak = weak_from_this()] {
+            if (auto self = weak.lock(); self && !self->is_established)
+                self->close_socket("timeout");
+        });
+    }
+
+    // Calls `handler` exactly once, and never before this function has returned.
+    void send_request(std::string request, double timeout_seconds, ResponseHandler handler) {
+        output = std::move(request);
+        on_response = std::move(handler);
+        loop.call_later(timeout_seconds, [weak = weak_from_this(), number = ++request_count] {
+            if (auto self = weak.lock(); self && self->on_response && self->request_count == number)
+                self->close_socket("timeout");
+        });
+        if (is_established) write_request();
+    }
+
+    // A request in flight fails with `code`.
+    void close_socket(const char* code) {
+        if (is_closed()) return;
+        SSL_free(tls);
+        close(std::exchange(descriptor, -1));
+        established_count -= is_established;
+        if (on_response)
+            loop.call_later(
+                0, [handler = std::exchange(on_response, {}), code] { handler({0, code}); });
+    }
+
+    void handle_events(uint32_t) override {
+        if (!is_closed() && !is_established) continue_handshake();
+        if (!is_closed() && is_established && !output.empty()) write_request();
+        if (!is_closed() && is_established) read_response();
+    }
+
+  private:
+    int descriptor = -1;
+    SSL* tls = nullptr;
+    bool is_established = false;
+    uint64_t request_count = 0;
+    std::string output, input;
+    ResponseHandler on_response;
+
+    void close_unless_blocked(int result, const char* code) {
+        int error = SSL_get_error(tls, result);
+        if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return;
+        if (errno == ECONNREFUSED) code = "connection_refused";
+        if (SSL_get_verify_result(tls) != X509_V_OK) code = "invalid_certificate";
+        ERR_clear_error();
+        close_socket(code);
+    }
+
+    void continue_handshake() {
+        errno = 0;
+        if (int result = SSL_connect(tls); result != 1)
+            return close_unless_blocked(result, "closed_before_handshake");
+        is_established = true;
+        established_count++;
+        counters[std::string("handshake ") +
+                 SSL_group_to_name(tls, SSL_get_negotiated_group(tls))]++;
+    }
+
+    void write_request() {
+        if (int result = SSL_write(tls, output.data(), output.size()); result <= 0)
+            return close_unless_blocked(result, "connection_lost");
+        std::string().swap(output);
+    }
+
+    void read_response() {
+        char buffer[16384];
+        int result;
+        while ((result = SSL_read(tls, buffer, sizeof buffer)) > 0) input.append(buffer, result);
+        Response response = parse_response();
+        auto handler = response.status ? std::exchange(on_response, {}) : nullptr;
+        close_unless_blocked(result, "connection_lost");
+        if (response.get_header("Connection") == "close") close_socket("connection_lost");
+        if (handler) handler(response);
+    }
+
+    // Consumes `input` if it holds a whole response, and otherwise returns status 0.
+    Response parse_response() {
+        size_t head_size = input.find("\r\n\r\n");
+        if (head_size == input.npos) return {};
+        Response response{.head = input.substr(0, head_size)};
+        size_t body_size = atol(response.get_header("Content-Length").c_str());
+        if (input.size() < head_size + 4 + body_size) return {};
+        response.status = atoi(input.c_str() + strcspn(input.c_str(), " "));
+        response.body = input.substr(head_size + 4);
+        std::string().swap(input);
+        const std::string &body = response.body, key = "\"code\":\"";
+        if (size_t start = response.status >= 400 ? body.find(key) : body.npos;
+            start != body.npos) {
+            start += key.size();
+            response.code = body.substr(start, body.find('"', start) - start);
+        }
+        return response;
+    }
+};

@@ -1,0 +1,106 @@
+// One driver process: schedules its sites' uploads open-loop, and runs until stdin is closed.
+// It prints "finished" once the last round has closed and no receipt or blend is outstanding.
+
+#include <poll.h>
+
+#include <csignal>
+#include <deque>
+#include <fstream>
+
+#include "site.h"
+
+constexpr int BUSY_SITE_UPLOAD_COUNT = 16;
+constexpr double TICK_SECONDS = 0.05;
+
+static std::deque<Site> sites;
+static bool has_last_round_closed = false, is_finished = false, is_stopping = false;
+
+static void load_sites(const std::string& path) {
+    std::ifstream file(path);
+    uint64_t index, template_offset, is_busy;
+    for (std::string id, token; file >> index >> id >> token >> template_offset >> is_busy;)
+        sites.emplace_back(index, id, token, template_offset, is_busy);
+    if (sites.empty()) throw std::runtime_error("sites_path " + path + " lists no site");
+}
+
+static int draw_upload_count(const Site& site, uint64_t round) {
+    const Options& options = get_options();
+    if (options.receives_blends()) return site.is_busy ? BUSY_SITE_UPLOAD_COUNT : 1;
+    return round == options.first_round ? 1 : options.uploads_per_site + draw_uniform();
+}
+
+static void start_round(uint64_t round, double start_time);
+
+static void handle_close(uint64_t round, double close_time) {
+    const Options& options = get_options();
+    write_record({.kind = Kind::CLOSE, .round = round, .due_time = close_time});
+    if (round == options.reconnect_round)
+        for (Site& site : sites)
+            if (draw_uniform() < options.reconnect_fraction) site.client.drop_connections();
+    if (round < options.last_round) start_round(round + 1, close_time);
+    else has_last_round_closed = true;
+}
+
+// A site's uploads are evenly spaced over the window, with a random phase.
+static void start_round(uint64_t round, double start_time) {
+    const Options& options = get_options();
+    double window_start = std::max(start_time + options.window_start_seconds, get_time());
+    double window_seconds = start_time + options.window_end_seconds - window_start;
+    for (Site& site : sites) {
+        double phase = draw_uniform();
+        for (int index = 0, count = draw_upload_count(site, round); index < count; index++) {
+            double due_time = window_start + (index + phase) / count * window_seconds;
+            loop.call_at(due_time, [=, &site] { site.start_upload(round, index + 1, due_time); });
+        }
+    }
+    sites.front().wait_for_round(round, [=] {
+        double close_time =
+            close_times.emplace(round, start_time + get_options().interval_seconds).first->second;
+        loop.call_at(close_time, [=] { handle_close(round, close_time); });
+    });
+}
+
+// Records the loop's lag, and checks for the end of the run.
+static void handle_tick(double due_time) {
+    write_record(
+        {.kind = Kind::TICK, .value = Connection::established_count, .due_time = due_time});
+    if (!is_finished && has_last_round_closed && !Call::pending_count &&
+        std::ranges::none_of(sites, [](Site& site) { return site.receiver.is_waiting(); })) {
+        is_finished = true;
+        puts("finished");
+        fflush(stdout);
+    }
+    pollfd input{STDIN_FILENO, POLLIN, 0};
+    is_stopping = poll(&input, 1, 0) > 0;
+    loop.call_at(due_time + TICK_SECONDS, [=] { handle_tick(due_time + TICK_SECONDS); });
+}
+
+static void print_counters() {
+    counters["usage cpu_ms"] = 1000 * clock() / CLOCKS_PER_SEC;
+    std::ifstream memory("/proc/self/smaps_rollup");
+    for (std::string word; memory >> word;)
+        if (word == "Pss:") memory >> counters["usage memory_kib"];
+    for (auto& [name, count] : counters) printf("counter %s %lu\n", name.c_str(), count);
+}
+
+int main(int argument_count, char** values) try {
+    for (std::string argument : std::vector(values + 1, values + argument_count))
+        arguments[argument.substr(0, argument.find('='))] = argument.substr(argument.find('=') + 1);
+    signal(SIGPIPE, SIG_IGN);
+    random_engine.seed(get_number("seed"));
+    create_tls_context(get_text("ca_path"), get_text("tls_group"));
+    Content::map_file(get_text("content_path"));
+    load_sites(get_text("sites_path"));
+    if (!(record_file = fopen(get_text("records_path").c_str(), "wb")))
+        throw std::system_error(errno, std::generic_category(), get_text("records_path"));
+
+    start_round(get_options().first_round, get_number("start_time"));
+    handle_tick(get_time());
+    while (!is_stopping) loop.run_once();
+    if (fclose(record_file))
+        throw std::system_error(errno, std::generic_category(), "closing the records");
+    print_counters();
+} catch (const std::exception& error) {
+    fprintf(stderr, "driver: %s\n", error.what());
+    return 1;
+}

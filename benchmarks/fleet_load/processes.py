@@ -1,0 +1,105 @@
+"""Builds the C++ driver, runs its processes, and reads their output."""
+
+import asyncio
+import collections
+import enum
+import os
+import resource
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+# As in driver/client.h.
+_MAX_CONNECTIONS_PER_SITE = 4
+# Each process has its own source address, and so the whole range of ports.
+_MAX_CONNECTIONS_PER_PROCESS = 20_000
+_SPARE_DESCRIPTOR_COUNT = 32
+# `Kind` and `Record` in driver/recorder.h.
+Kind = enum.IntEnum("Kind", "UPLOAD RECEIPT REFUSAL BLEND CLOSE TICK", start=0)
+RECORD_TYPE = np.dtype(
+    [(name, "u4") for name in ("kind", "site_index", "sequence", "value")]
+    + [("round", "u8"), ("due_time", "f8"), ("time", "f8")]
+    + [("digest", "V32"), ("input_digest", "V32")]
+)
+
+
+@dataclass
+class DriverOutput:
+    records: np.ndarray
+    # Group, such as `failure` or `violation` -> name -> the sum over the processes.
+    counters: dict[str, collections.Counter]
+    # (rule, detail) of each process's first three violations of each rule.
+    findings: list[tuple[str, str]]
+    process_count: int
+
+    def select_records(self, kind, round_number=None):
+        is_selected = self.records["kind"] == kind
+        if round_number is not None:
+            is_selected &= self.records["round"] == round_number
+        return self.records[is_selected]
+
+
+def build_driver(directory):
+    """Compile the driver into `directory`, and return its path."""
+    source, program = Path(__file__).parent / "driver/main.cpp", directory / "driver"
+    flags = ["-std=c++20", "-O2", "-Wall", "-Wextra"]
+    subprocess.run(["c++", *flags, source, "-o", program, "-lssl", "-lcrypto"], check=True)
+    return program
+
+
+class DriverProcesses:
+    """Each of `site_lines` is "INDEX SITE_ID TOKEN TEMPLATE_OFFSET IS_BUSY" and a newline."""
+
+    def __init__(self, program, site_lines):
+        self._program, self._processes = program, []
+        hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+        connection_limit = min(hard_limit, _MAX_CONNECTIONS_PER_PROCESS) - _SPARE_DESCRIPTOR_COUNT
+        min_count = -(-len(site_lines) // (connection_limit // _MAX_CONNECTIONS_PER_SITE))
+        count = max(min_count, min(len(os.sched_getaffinity(0)), len(site_lines)))
+        self._paths = [program.with_name(f"sites-{index}") for index in range(count)]
+        for index, path in enumerate(self._paths):
+            path.write_text("".join(site_lines[index::count]))
+        self._lines = []
+
+    async def start_processes(self, seed, **options):
+        for index, path in enumerate(self._paths):
+            options |= {
+                "seed": seed * len(self._paths) + index,
+                "source_address": f"127.1.{index // 250}.{1 + index % 250}",
+                "sites_path": path,
+                "records_path": path.with_suffix(".records"),
+            }
+            arguments = (f"{name}={value}" for name, value in options.items())
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            process = await asyncio.create_subprocess_exec(self._program, *arguments, **pipes)
+            self._processes.append(process)
+
+    async def wait_until_finished(self):
+        async def read_lines(process):
+            while (line := await process.stdout.readline()) != b"finished\n":
+                if not line:
+                    raise RuntimeError(f"a driver process exited with {await process.wait()}")
+                self._lines.append(line.decode().rstrip())
+
+        await asyncio.gather(*map(read_lines, self._processes))
+
+    async def stop_processes(self):
+        """End the processes, finished or not, and return their `DriverOutput`."""
+        for process in self._processes:
+            process.stdin.close()
+        for process in self._processes:
+            self._lines += (await process.stdout.read()).decode().splitlines()
+            if await process.wait():
+                raise RuntimeError(f"a driver process exited with {process.returncode}")
+        counters, findings = collections.defaultdict(collections.Counter), []
+        for line in self._lines:
+            match line.split():
+                case "counter", group, name, count:
+                    counters[group][name] += int(count)
+                case "finding", rule, *words:
+                    findings.append((rule, " ".join(words)))
+        records = [np.fromfile(path.with_suffix(".records"), RECORD_TYPE) for path in self._paths]
+        return DriverOutput(np.concatenate(records), counters, findings, len(self._paths))
