@@ -15,7 +15,8 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 | [ok-status](ok-status.md) | When a count is `ok` | |
 | [self-scoring](self-scoring.md) | How a site measures its error and gain | |
 | [sample-keys](sample-keys.md) | What identifies a sample, the table of imported labels, and the expiry of rows | |
-| [sample-noise](sample-noise.md) | Noise on published samples: its protection and its cost | |
+| [block-log](block-log.md) | A sample keeps its block across corrections and resets | |
+| [sample-noise](sample-noise.md) | Noise on published samples: its protection and its cost | In part, by [block-log](block-log.md) |
 | [wrong-counts](wrong-counts.md) | Counts that were confidently wrong | In part, by [ok-status](ok-status.md) |
 | [label-ledger](label-ledger.md) | Which source gave which label | By [sample-keys](sample-keys.md) |
 | [block-means](block-means.md) | Telling slow noise from a span of counts, and each parameter's effect | |
@@ -27,7 +28,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 | [site-model-designs](site-model-designs.md) | A shared encoder, or one that each site trains | |
 | [sample-identity](sample-identity.md) | When two rows are the same sample | By [sample-keys](sample-keys.md) |
 | [late-labels](late-labels.md) | Labels that arrive after their rows | |
-| [reset-blocks](reset-blocks.md) | Keeping samples private across a reset | In part, by [sample-noise](sample-noise.md) |
+| [reset-blocks](reset-blocks.md) | Keeping samples private across a reset | By [block-log](block-log.md) |
 
 ## Peers and blends
 
@@ -75,6 +76,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [costs-of-0.4.0-fixes](costs-of-0.4.0-fixes.md) | What the fixes of 0.4.0 cost in speed | |
 | [scheduling](scheduling.md) | Which node computes which blend | |
 | [sharded-inputs](sharded-inputs.md) | A node holds only the reference set and its shards | |
 | [large-rounds](large-rounds.md) | The state process with 100,000 sites and more | In part, by [sharded-inputs](sharded-inputs.md) and [recovery](recovery.md) |

@@ -58,7 +58,7 @@ state records whether this version chose the columns. If not, an ambiguity is a 
 A new site's first 32 rows are checked until they pass, even across restarts. Without that record, a service that
 restarted after the refusal of a counter would have kept the counter as a saved feature.
 
-At first, a line that may be a header stopped those sites too. Of 63 hand-written boot and log lines in the styles of common
+At first, a line that may be a header stopped those sites too. Of 63 constructed boot and log lines in the styles of common
 firmware and tools, 19 to 21 stopped a sensor of 3 columns, 10 one of 4, 2 one of 6, and none one of 66. A service then restarts
 the sensor, which may print the line again before its first row. Such a site now stops only at a line that names its label or
 most of its columns, which none of the 63 does. The price is the misreading that 0.3.1 had: a later header that renames the
