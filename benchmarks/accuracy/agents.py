@@ -97,6 +97,7 @@ def predict_with_agents(
             *("site", "run", "--site-id", site_id, "--url", ",".join(cluster.urls)),
             *("--ca", cluster.ca_path, "--state", directory / site_id),
             *(f"--tag={name}={value}" for name, value in site.tags.items()),
+            *(f"--ignore-column={name}" for name in site.tags),
             input=format_header(site) + "".join(format_rows(site, part)),
             env=os.environ | {"PROTOBLEND_TOKEN": tokens[site_id]},
         )

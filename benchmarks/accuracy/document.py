@@ -32,7 +32,7 @@ _RECORDED_ROWS = ("ridge", "best local", "best central", "none", "peer", "peer, 
 _SCENARIOS = ("deployment", "standard", "wrong_tags", "gain_change", "mostly_empty", "faulty")
 _SEEDS = (401, 402)
 # No constant of the site model was chosen on these labels and fleets.
-_SHARING_SEED, _SHARING_FLEET_SEED = 1, 402
+_SHARING_SEED, _SHARING_FLEET_SEED = 4, 404
 _SHARING_ROWS_PER_HOUR, _SHARING_SITE_COUNT = 300, 100
 _SHARING_FIGURES = ("harmed %", "ok %", "wrong ok %", "ok coverage")
 

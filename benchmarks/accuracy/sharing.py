@@ -30,6 +30,7 @@ from protoblend.evaluation.runner import FleetEvaluator
 from protoblend.evaluation.sources import SiteData
 from protoblend.protocol.blends import Blend
 from protoblend.runtime.cpus import get_cpu_count
+from protoblend.runtime.files import write_file
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from protoblend.simulation.fleets.schedules import ROWS_PER_HOUR
 from protoblend.site.encoder import create_encoder
@@ -38,6 +39,8 @@ from protoblend.site.model.estimator import SiteModel
 DEFAULT_CACHE_DIRECTORY = Path(__file__).parents[2] / "build" / "accuracy" / "blends"
 LABELLINGS = ("0", "3", "10", "30", "100", "30 low")
 PEER_CONDITIONS = {"same room": "plain", "other room": "other_room"}
+# With peers in the same room, these are scored again with the room's capacity, or without blends.
+_CAPACITY_LABELLINGS, _ALONE_LABELLINGS = ("10", "30", "100"), ("30", "30 low")
 SCENARIO_NAMES = tuple(name for name in SCENARIOS if name != "large")
 MAX_HARMED_FRACTION = 0.05
 # A count is wrong if its error exceeds this, in a room whose count never exceeds the second value.
@@ -57,6 +60,8 @@ class Fleet(NamedTuple):
     in_order: bool
     # Whether the MAE leaves out the rows of an empty room.
     scores_occupied_rows: bool
+    capacity: int | None = None
+    uses_blends: bool = True
 
 
 class SiteScore(NamedTuple):
@@ -83,6 +88,7 @@ def list_recorded_fleets(
     """Yield every link and day with each main schedule. Each schedule draws other labels."""
     for room in wical.ROOM_CAPACITIES:
         wical.load_room(clone_directory, room)
+    variants = []
     for (peers, condition), labelling, (index, schedule), room, link, day in itertools.product(
         PEER_CONDITIONS.items(),
         labellings,
@@ -95,7 +101,14 @@ def list_recorded_fleets(
         arguments = case, room, link, day, index
         create = functools.partial(day_fleets.create_recorded_fleet, clone_directory, *arguments)
         key = "-".join(map(str, [*case, *arguments[1:]]))
-        yield Fleet(f"{peers}, {labelling} labels", key, create, range(1), True, True)
+        fleet = Fleet(f"{peers}, {labelling} labels", key, create, range(1), True, True)
+        yield fleet
+        if condition == "plain" and labelling in _CAPACITY_LABELLINGS:
+            capacity = wical.ROOM_CAPACITIES[room]
+            variants.append(fleet._replace(group=f"{fleet.group}, capacity", capacity=capacity))
+        if condition == "plain" and labelling in _ALONE_LABELLINGS:
+            variants.append(fleet._replace(group=f"none, {labelling} labels", uses_blends=False))
+    yield from sorted(variants, key=lambda fleet: not fleet.uses_blends)
 
 
 def list_generated_fleets(
@@ -125,7 +138,7 @@ def load_sites(
         evaluator = FleetEvaluator(source, process_count=1, in_order=fleet.in_order)
         blends = evaluator.compute_blends("peer", [site.info.site_id for site in sites])
         cache_directory.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(pickle.dumps(blends))
+        write_file(path, pickle.dumps(blends))
     blends = pickle.loads(path.read_bytes())
     return ((site, blends[site.info.site_id]) for site in sites)
 
@@ -145,8 +158,11 @@ def count_test_rows(
 def score_site(fleet: Fleet, site: SiteData, blends: Mapping[int, Blend]) -> SiteScore:
     runner = SiteRunner(create_encoder(site.test_features.shape[1]), True, True, fleet.in_order)
     model, labels = runner.train_model(site), site.test_labels
-    (none_counts, _, _), _ = count_test_rows(model, site, {}, fleet.in_order)
-    (counts, low, high), statuses = count_test_rows(model, site, blends, fleet.in_order)
+    model.capacity = fleet.capacity
+    (none_counts, _, _), _ = result = count_test_rows(model, site, {}, fleet.in_order)
+    if fleet.uses_blends:
+        result = count_test_rows(model, site, blends, fleet.in_order)
+    (counts, low, high), statuses = result
     is_scored = labels >= fleet.scores_occupied_rows
     is_ok, is_covered = statuses == "ok", (low <= labels) & (labels <= high)
     is_small_room_ok = is_ok & (labels.max() <= SMALL_ROOM_CAPACITY)

@@ -87,6 +87,12 @@ class CurveFit:
         """
         return np.concatenate([np.zeros(_RANGE_ROW_COUNT), self.adaptation.prior, [1]])
 
+    def compute_step_sizes(self, counts: Integers) -> Floats:
+        """Return each count's distance to the next, in deviations of the tempered noise."""
+        means, weights, _ = self.adaptation.discriminant
+        squares = np.einsum("ij,ij->i", np.diff(means, axis=0), np.diff(weights, axis=0))
+        return np.asarray(np.sqrt(np.abs(squares)).take(counts, mode="clip"))
+
     def estimate_counts(self, rows: Rows) -> CurveCounts:
         """Count each row by itself."""
         likelihoods, _, misfits = self._compute_scores(rows, is_sequence=False)

@@ -63,8 +63,10 @@ def fit_classifier(
             )
         local_counts = local.estimate_counts(data.unlabelled)
         trust = estimate_trust(data, blend, local_counts, counts)
-    support = estimate_support(data, main, local_counts)
-    return CountClassifier(main, local if trust else None, free_gain, trust, support)
+    else:
+        local = None
+    support = estimate_support(data, main, local or main, local_counts)
+    return CountClassifier(main, local, free_gain, trust, support)
 
 
 def _fit_curves(

@@ -93,9 +93,10 @@ class Parameters(NamedTuple):
     max_misfit_ratio: float = 1.35
     chance_misfit_ratio: float = 0.6
 
-    # The status `ok`; see support.py. The tolerance is in counts. The label error is relative to
-    # the highest label, at a label deficit of 1.
-    ok_tolerance: float = 3.9
-    label_error: float = 0.45
-    # In counts: the further error if all occupied rows are at the highest label or beyond.
-    top_share_error: float = 5.0
+    # The status `ok`; see support.py. The risk of a room that is fuller than any label, if all
+    # occupied rows are at the highest one, relative to the risk of an error within the labels.
+    fuller_room_risk: float = 16.0
+    # A signal is clear if adjacent counts are this far apart; see `CurveFit.compute_step_sizes`.
+    clear_step_size: float = 8.0
+    # This many samples may stand for one more period than the site has labelled counts.
+    period_sample_count: float = 50.0

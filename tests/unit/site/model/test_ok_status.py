@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from tests.unit.site.model.test_unlabelled_empty_room import create_rows
 from tests.unit.site.model.test_whole_days import Room
 from tests.unit.site.model.test_wrong_counts import assert_marked, train_model
@@ -46,15 +47,51 @@ def test_clear_room_that_stays_at_its_highest_label_is_ok():
     assert set(model.count_rows(create_rows(np.full(600, 2), 0, 32)).status) == {"ok"}
 
 
-def test_noisy_count_near_the_highest_label_is_ok_only_if_that_is_the_capacity():
-    room, ok_shares = Room("motion", 5), []
-    counts = room.rng.integers(6, size=40).repeat(16)
-    rows = room.draw_rows(counts)
+def test_noisy_room_that_stays_near_its_highest_label_is_ok_only_if_that_is_the_capacity():
+    room, ok_shares = Room("multipath", 6), []
+    rows = room.draw_rows(room.rng.integers(4, 6, size=40).repeat(16))
     for capacity in (None, 5):
         model = room.train_model(np.arange(6))
         model.capacity = capacity
-        estimates = model.count_rows(rows)
-        is_open = (estimates.high == 5) & (estimates.low < 5)
-        ok_shares.append(np.mean(estimates.status[is_open] == "ok"))
+        model.add_unlabelled_rows(rows)
+        ok_shares.append(np.mean(model.count_rows(rows).status == "ok"))
     assert ok_shares[0] == 0
     assert ok_shares[1] > 0.5
+
+
+@pytest.mark.parametrize(("max_label", "min_count", "max_count"), [(5, 0, 10), (4, 3, 9)])
+def test_far_counts_of_a_room_that_is_fuller_than_its_labels_are_not_ok(
+    max_label, min_count, max_count
+):
+    """Adapting moves the curve under the rows, so even an interval of one count can be far off."""
+    for room in (Room("multipath", index) for index in range(6, 18)):
+        counts = room.rng.integers(min_count, max_count + 1, size=30).repeat(16)
+        model = room.train_model(np.arange(max_label + 1))
+        model.add_unlabelled_rows(room.draw_rows(counts))
+        estimates = model.count_rows(room.draw_rows(counts), adapts=False)
+        assert np.abs(estimates.counts - counts)[estimates.status == "ok"].max(initial=0) <= 3
+
+
+def test_few_long_periods_do_not_make_far_counts_ok():
+    """Each site has about 100 samples, from three or four periods."""
+    errors, statuses = [], []
+    sites = (GENERATORS["motion"](SCENARIOS["correlated"], 402, index) for index in range(60))
+    for site in (site for site in sites if site.test.labels.max() <= 10):
+        model = train_model(site.train.features, site.train.labels)
+        model.add_unlabelled_rows(site.test.features)
+        estimates = model.count_rows(site.test.features, adapts=False)
+        errors.append(np.abs(estimates.counts - site.test.labels))
+        statuses.append(estimates.status)
+    is_ok = np.hstack(statuses) == "ok"
+    assert is_ok.mean() > 0.1
+    assert np.mean(np.hstack(errors)[is_ok] > 3) <= 0.01
+
+
+def test_shuffled_samples_support_few_more_counts():
+    room, labels = Room("motion", 0), np.arange(11).repeat(4)
+    samples, rows = room.draw_rows(labels, 0.0), room.draw_rows(np.arange(11).repeat(30))
+    ordered_share, shuffled_share = (
+        np.mean(train_model(samples[order], labels[order]).count_rows(rows).status == "ok")
+        for order in (slice(None), room.rng.permutation(len(labels)))
+    )
+    assert shuffled_share < ordered_share + 0.1
