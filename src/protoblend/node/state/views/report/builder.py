@@ -21,6 +21,7 @@ from protoblend.commit_log.outcomes import (
     store_tallies,
 )
 from protoblend.node.state.views.report.gains import (
+    compute_change_margin,
     compute_estimate_margins,
     compute_gain_change,
     compute_margin,
@@ -90,7 +91,7 @@ def build_report(history: list[Period], shortlists: Shortlists, start_time: floa
             verdict = _judge_gain(outcome.estimated_gain, outcome.estimated_gain_margin)
             agreed_change = sum_agreed_changes(total.series[key]) / estimated_count
             is_agreed = math.copysign(1, estimated_change) * agreed_change > _MAX_STEADY_CHANGE
-            margin = 0 if is_agreed else compute_estimate_margins(latest)[0]
+            margin = 0 if is_agreed else compute_change_margin(total.series[key])
             trend = _judge_change(estimated_change, margin, _MAX_STEADY_CHANGE)
         room_type, hardware = key if isinstance(key, tuple) else ("", "")
         return GroupOutcome(

@@ -4,6 +4,7 @@ See journal/paired-gain-trend.md.
 """
 
 import math
+import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -54,6 +55,15 @@ def compute_estimate_margins(tally: Tally) -> tuple[float, float]:
     sampling_margin = math.sqrt(max(tally.estimated_squared_margin_sum, 0) * tally.round_count)
     count = tally.estimated_count
     return sampling_margin / count, tally.estimated_bias_margin_sum / count
+
+
+def compute_change_margin(tallies: Iterable[Tally]) -> float:
+    """Return the newest sampling margin of the estimate, or the periods' median if that is smaller.
+
+    A harmful change spreads the scores, and so widens the newest margin.
+    """
+    margins = [compute_estimate_margins(tally)[0] for tally in tallies if tally.has_estimate]
+    return min(margins[-1], statistics.median(margins))
 
 
 def sum_agreed_changes(tallies: Iterable[Tally]) -> float:

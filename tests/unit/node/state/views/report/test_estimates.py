@@ -122,6 +122,14 @@ async def test_a_fall_within_the_margin_is_a_trend_only_if_the_scorers_agree(gai
     assert (await run_rounds([BUSES, BUSES | scorers])).fleet.trend == trend
 
 
+async def test_a_fall_is_not_hidden_by_the_wider_margin_that_it_causes():
+    scorers = {
+        f"bus-scorer-{index}": create_scorers("bus", (gain, 2, 1, 0.5))["bus-scorer-0"]
+        for index, gain in enumerate((-9, -9, 3.2, 3.2))
+    }
+    assert (await run_rounds([BUSES, BUSES, BUSES | scorers])).fleet.trend == "worsening"
+
+
 async def test_sites_that_lose_their_blend_for_a_round_leave_no_trend():
     dropped = dict.fromkeys(
         create_sites("bus", 6, "0"), *create_sites("bus", 1, "no_blend").values()
