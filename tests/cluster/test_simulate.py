@@ -33,16 +33,17 @@ async def test_a_run_gives_a_report_of_the_gain_by_labels(start_cluster):
     local = start_cluster(1)
     cluster_option = ("--cluster", local.directory)
     assert "unknown" in run_cli("report", *cluster_option, "--by-labels").stdout
+    # 6 s is the shortest round in which 42 sites apply their blends.
     result = run_cli(
-        "simulate", *cluster_option, "--sites", 40, "--rounds", 3, "--round-interval", 6
+        "simulate", *cluster_option, "--sites", 42, "--rounds", 3, "--round-interval", 6
     )
     assert "too short" not in result.stderr
 
     groups = await wait_until(lambda: run_cli_json("report", *cluster_option, "--by-labels"))
     *parts, total = groups
     assert {"none", "few", "many"} <= {part["labels"] for part in parts}
-    assert sum(part["site_count"] for part in parts) == total["site_count"] == 40
-    weighted_gain = sum(part["gain"] * part["site_count"] for part in parts) / 40
+    assert sum(part["site_count"] for part in parts) == total["site_count"] == 42
+    weighted_gain = sum(part["gain"] * part["site_count"] for part in parts) / 42
     assert total["gain"] == pytest.approx(weighted_gain, abs=1e-3)
     text = run_cli("report", *cluster_option, "--by-labels").stdout
     assert text.splitlines()[0] == run_cli("report", *cluster_option).stdout.splitlines()[0]

@@ -68,6 +68,7 @@ class Coordinator:
             interval_seconds = (
                 self._options.round_interval_seconds or settings.round_interval_seconds
             )
+            self._control.interval_seconds = interval_seconds
             recorder = Recorder(history.get_part(self._process_count), self._clock_offset)
             self._start_task(watch_rounds(self._cluster, recorder, self._control, interval_seconds))
             await self._start_processes(admin, history)

@@ -13,7 +13,9 @@ class Control(ctypes.Structure):
     round_limit: int
     open_round: int
     closes_at: float
+    # The time that the open round had left when it was first seen, and the cluster's setting.
     duration_seconds: float
+    interval_seconds: float
     is_stopping: bool
 
     _fields_ = (
@@ -22,6 +24,7 @@ class Control(ctypes.Structure):
         ("open_round", ctypes.c_int64),
         ("closes_at", ctypes.c_double),
         ("duration_seconds", ctypes.c_double),
+        ("interval_seconds", ctypes.c_double),
         ("is_stopping", ctypes.c_bool),
     )
 

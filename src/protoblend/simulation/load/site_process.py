@@ -163,7 +163,7 @@ class _SiteProcess:
                 if plan.first_round < open_round <= plan.last_round:
                     is_scheduled = open_round >= plan.first_scheduled_round
                     # After shorter rounds, the sites apply only their last blend, at the end.
-                    if is_scheduled and duration_seconds >= blending_seconds:
+                    if is_scheduled and control.interval_seconds >= blending_seconds:
                         for site in self._sites:
                             site.workload.apply_blend()
                     await self._prepare_round(is_scheduled)
