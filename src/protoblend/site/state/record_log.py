@@ -53,6 +53,24 @@ class _Transaction(msgspec.Struct, array_like=True):
     removed: list[str]
 
 
+class _RecordSubset(Mapping[str, bytes]):
+    """A view, because `records` may build each value on access, and a copy would hold them all."""
+
+    def __init__(self, records: Mapping[str, bytes], keys: set[str]) -> None:
+        self._records, self._keys = records, keys
+
+    def __getitem__(self, key: str) -> bytes:
+        if key not in self._keys:
+            raise KeyError(key)
+        return self._records[key]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._keys)
+
+    def __len__(self) -> int:
+        return len(self._keys)
+
+
 class _Signature(NamedTuple):
     """A file with an unchanged signature need not be read again."""
 
@@ -202,7 +220,7 @@ class _Copy:
         if self._keys is None:
             self._rewrite_file(records, serial)
         elif keys != self._keys:
-            added = {key: records[key] for key in keys - self._keys}
+            added = _RecordSubset(records, keys - self._keys)
             try:
                 self._append_transaction(_Transaction(serial, added, list(self._keys - keys)))
             except OSError as error:
