@@ -53,6 +53,9 @@ Single runs on a busy machine:
 
 The second log first raised a saved label to 13.4 and 11.5 kB. Chunks of 16 entries at the end of both logs removed that.
 
+Of the 17 MB of extra memory, 10 are the second log. The rest came from `save`, which built all new records
+of both logs before it wrote the first. It now builds one at a time, and the million samples peak at 86 MB.
+
 The noise's cost was measured again, as the MAE of 72 Wi-CaL site-days without labels for each seed:
 
 | Variance | Seed 0 | Seed 1 | Seed 2 | Mean |
@@ -65,11 +68,13 @@ So 1/3 costs 1.8%, with a standard error of 2% between seeds. It stays, because 
 
 ## Open
 
-Each has an expected failure in `test_upload_privacy.py`. Two reveal more than 0.3.1:
+Each has an expected failure in `test_upload_privacy.py`. Two revealed more than 0.3.1, and are now
+[closed for most integer rows](sample-noise.md#quantized-rows). These parts of them remain:
 
-- Integer rows that are replayed with other times are new samples with new noise. Version 0.3.1 published no
-  repeated row, which biased its prototypes. Noise by value would stop the averaging, but bias a frequent row.
-- A feature that is equal in a block has no noise. Only then is the mean of integer rows an integer.
+- Integer rows that are replayed with other times get new noise if they have fewer than 6 features, or repeat
+  in their block. Version 0.3.1 published no repeated row, which biased its prototypes.
+- An integer feature that is equal in a block has no noise if the other features are floats, and too little
+  if its step is far above 1. Only then is its mean a multiple of the step.
 
 The others reveal less than 0.3.1: the common factor, integer rows and wide custom embeddings after
 deletions, and many roundings after resets.

@@ -16,7 +16,7 @@ The higher noise remains for a row that is most of its block.
 | Option | Result |
 |---|---|
 | Noise for each block, as 0.3.1 had after a reset | Not kept. Each new combination of samples has new noise, so many deletions average it out |
-| Noise for each value | Not built. A frequent integer row would keep its one offset, and bias the prototype |
+| Noise for each value | A frequent integer row keeps its one offset, and biases the prototype. [Used for rare rows](#quantized-rows) |
 | A random seed for every site | Not built. Each deletion would draw new noise |
 | **Noise for each sample, seeded by its values, and scaled by its block's spread** | Chosen |
 
@@ -85,8 +85,41 @@ resets. The others are the attacks above.
 Such noise is a combination of the block's rows, so it weighs them unequally, and gives an observer who can
 learn the weights more equations. In first blocks it would weaken every site, so only later blocks have it.
 
+## Quantized rows
+
+Two leaks of integer rows were [worse than in 0.3.1](block-log.md#open). A replay with other times had other
+keys and so other noise, which averaged out. A feature that was equal in a block had no noise, so an integer
+in a prototype showed it.
+
+The first row of the table is the error of a sample of 32 integers after 100 replayed blocks, in standard
+deviations. The second is the share of a prototype's values within 0.02 of an integer that all three rows have, for
+rounded unit normals. The others are the root mean square of the noise in a prototype of 600 samples, in
+standard deviations, over 10 secrets.
+
+| | 0.3.1 | Seed by key | Floor alone | Seed by value for rare rows alone | **Both** | Both, also for narrow rows | Floor, and seed by value for all rows |
+|---|---|---|---|---|---|---|---|
+| Error after replays | 0.84 | 0.17 | 0.17 | 0.60 | 0.60 | 0.60 | 0.60 |
+| Shared among the integers | 0.26 | 0.75 | 0.16 | 0.74 | 0.18 | 0.18 | 0.18 |
+| 2 integers | | 0.03 | 0.03 | 0.03 | 0.03 | 0.08 | 0.11 |
+| 8 integers | | 0.02 | 0.02 | 0.02 | 0.02 | 0.02 | 0.02 |
+| 8 counts with the mean 0.1 | | 0.07 | 0.11 | 0.10 | 0.19 | 0.19 | 0.68 |
+| 8 counts, 30% of the rows all zero | | 0.04 | 0.04 | 0.10 | 0.10 | 0.10 | 0.21 |
+| The same with 70% | | 0.15 | 0.15 | 0.15 | 0.15 | 0.15 | 1.08 |
+| Only 4 distinct rows of 32 integers | | 0.06 | 0.06 | 0.18 | 0.18 | 0.18 | 0.32 |
+
+A row is rare if it has 6 features or more and occurs once in its block. Such occurrences of one row are at most
+a third of a class, which bounds its bias. The floor is the deviation of 0, 0 and 1 in the block's last digit. It depends on the block
+alone. The site's own deviation was not tried, because each new sample would then rescale the noise of old blocks.
+
+The first floor was the smallest deviation among the block's other features. We dropped it on reading: beside a
+feature of large scale, it would swamp one with three decimals.
+
+On 8 generated fleets of 8 sites with 16 integers, the MAE of sites with half of the classes went from 0.410 to
+0.417, and that of sites with all classes from 0.311 to 0.310. With 4 features that are always 0, and now
+have noise, they went from 0.513 to 0.514 and from 0.379 to 0.378. Prototypes of float rows kept their bytes.
+
 ## Limits
 
 - After deletions, the common factor is recovered within 0.06. What the features do not share stays hidden.
-- The noise shows a little about the spread of a block, and is 0 in a feature that is constant in it.
+- The noise shows a little about the spread of a block, and is 0 in a feature that is constant in a block of floats.
 - Blocks that an earlier version published exactly stay exact, so an upgrade changes no prototype of theirs.

@@ -11,9 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.site.encoder import Encoder, FeatureEncoder
-from protoblend.site.model.arrays import ClassMeans, Floats, find_finite_rows
+from protoblend.site.model.arrays import Booleans, ClassMeans, Floats, find_finite_rows
 from protoblend.site.model.block_log import BLOCK_SIZE, HIGH_NOISE, Memberships
-from protoblend.site.model.sample_keys import find_guessable_rows
+from protoblend.site.model.sample_keys import (
+    MAX_COARSE_DECIMAL_COUNT,
+    MIN_WIDE_FEATURE_COUNT,
+    find_guessable_rows,
+)
 from protoblend.site.model.samples import SampleStore
 
 # By noise level: the variance of a sample's noise, relative to that of the rows of its block.
@@ -23,6 +27,8 @@ NOISE_VARIANCES = (0.0, 1 / 3, 2.0)
 # observer can average the other noise over correlated features. This one weighs a block's rows
 # unequally, so the normal level has none.
 _CORRELATED_VARIANCE = 1 / 3
+# In quantization steps: the standard deviation of 0, 0 and 1, which is the smallest one above 0.
+_MIN_SCALE = 3**-0.5
 # Multiplied by this, a uniform int16 has a variance of 1.
 _UNIT_SCALE = 3**0.5 / 2**15
 
@@ -71,24 +77,43 @@ def _sum_noise(
     # The mean of a block would show a row that is most of it.
     levels[2 * weights > weights.sum(axis=1, keepdims=True)] = HIGH_NOISE
     distinct = samples[indices.ravel()]
-    seeds = zip(distinct, levels.flat, find_guessable_rows(distinct["features"]), strict=True)
+    is_guessable = find_guessable_rows(distinct["features"])
+    # A replay with other keys must repeat its noise. A frequent row must not, because that would
+    # bias the prototype. It is narrow, or usually repeats in its block.
+    is_frequent = (weights.ravel() > 1) | (samples["features"].shape[1] < MIN_WIDE_FEATURE_COUNT)
+    keys = distinct["key"] * (is_guessable & is_frequent)
+    seeds = zip(levels.flat, keys, distinct["features"], is_guessable, strict=True)
     random_bytes = b"".join(
         hashlib.shake_128(
-            b"%d %d " % (level, sample["key"] * is_guessable)
-            + sample["features"].tobytes()
-            + secret * bool(is_guessable)
+            b"%d %d " % (level, key) + features.tobytes() + secret * bool(needs_secret)
         ).digest(2 * rows.shape[1])
-        for sample, level, is_guessable in seeds
+        for level, key, features, needs_secret in seeds
     )
     noise = np.frombuffer(random_bytes, "<i2").reshape(*indices.shape, -1)
     factors = _UNIT_SCALE * weights * np.sqrt(np.take(NOISE_VARIANCES, levels))
-    total = ((factors[..., None] * noise).sum(axis=1) * rows[indices].std(axis=1, ddof=1)).sum(0)
+    is_quantized = np.asarray(is_guessable.reshape(indices.shape).all(axis=1))
+    scales = _compute_scales(rows[indices], is_quantized)
+    total = ((factors[..., None] * noise).sum(axis=1) * scales).sum(axis=0)
     if (is_high := (levels == HIGH_NOISE).any(axis=1)).any():
         # The low byte of a value is independent of its size.
         white = (noise[is_high] << 8) * (weights * (levels == HIGH_NOISE))[is_high, :, None]
         white = _UNIT_SCALE * np.sqrt(_CORRELATED_VARIANCE) * white.sum(axis=1)
         total += _correlate_noise(white, rows[indices[is_high]]).sum(axis=0)
     return np.asarray(total)
+
+
+def _compute_scales(blocks: Floats, is_quantized: Booleans) -> Floats:
+    """Return the standard deviations of `[block, row, feature]`, with a floor if `is_quantized`.
+
+    Without the floor, only a feature that is equal in all rows would have an exact mean.
+    """
+    deviations, values = blocks.std(axis=1, ddof=1), blocks[is_quantized]
+    steps = np.zeros(len(values))
+    for decimal_count in range(MAX_COARSE_DECIMAL_COUNT, -1, -1):
+        is_rounded = values.round(decimal_count).astype(np.float32) == values
+        steps[is_rounded.all(axis=(1, 2))] = 10.0**-decimal_count
+    deviations[is_quantized] = np.maximum(deviations[is_quantized], _MIN_SCALE * steps[:, None])
+    return np.asarray(deviations)
 
 
 def _correlate_noise(noise: Floats, blocks: Floats) -> Floats:

@@ -115,6 +115,7 @@ def test_no_sequence_of_corrections_isolates_a_sample(seed, monkeypatch):
     assert count_recoverable_samples(prototypes) == 0
 
 
+@pytest.mark.usefixtures("disable_noise")
 def test_samples_added_again_after_a_reset_are_published_in_their_previous_blocks():
     model = SiteModel(create_encoder(SAMPLE_COUNT))
     model.add_samples(ONE_HOT[:7], np.zeros(7))
@@ -125,6 +126,7 @@ def test_samples_added_again_after_a_reset_are_published_in_their_previous_block
     assert model.build_upload().get_prototypes()[0].nonzero()[0].tolist() == [3, 4, 5, 6, 7, 8]
 
 
+@pytest.mark.usefixtures("disable_noise")
 def test_block_whose_labels_differ_after_a_correction_is_not_published():
     model = SiteModel(create_encoder(SAMPLE_COUNT))
     model.add_samples(ONE_HOT[:8], [1, 1, 1, 1, 1, 1, 4, 4])
@@ -353,6 +355,7 @@ def test_restart_changes_no_block(monkeypatch, seed):
             model = restarted = model.create_successor(model.encoder)
 
 
+@pytest.mark.usefixtures("disable_noise")
 def test_copies_of_a_model_add_samples_independently():
     model = SiteModel(create_encoder(SAMPLE_COUNT))
     model.add_samples(ONE_HOT[:2], [1, 1])

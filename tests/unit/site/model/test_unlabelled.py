@@ -99,6 +99,7 @@ def test_unlabelled_mean_needs_256_rows_and_then_changes_at_most_daily(monkeypat
     assert not build_mean(0, 1.6)
 
 
+@pytest.mark.usefixtures("disable_noise")
 def test_unlabelled_mean_minus_prototypes_isolates_no_sample():
     rows, model = np.eye(256), SiteModel(create_encoder(256))
     model.add_samples(rows, np.zeros(256))

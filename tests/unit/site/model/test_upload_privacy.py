@@ -138,31 +138,74 @@ def test_many_roundings_after_resets_do_not_reveal_a_sample():
         assert np.std(sums.sum(axis=0) / 3 - sums - rows) > 0.35
 
 
-@expect_leak("shifted_integer_rows: equal rows with other times are new samples, with new noise")
-def test_replays_of_integer_rows_with_other_times_do_not_reveal_a_sample():
-    rows, sums = np.random.default_rng(0).normal(0, 10, (4, 32)).round(), np.zeros((4, 32))
-    model, total = SiteModel(create_encoder(32)), 0
+def create_seeded_model(feature_count):
+    return SiteModel(create_encoder(feature_count), noise_secret=bytes(range(16)))
+
+
+@pytest.mark.parametrize(
+    ("feature_count", "repeat_count"),
+    [
+        (32, 1),
+        pytest.param(5, 1, marks=expect_leak("shifted_narrow_rows: their noise is seeded by key")),
+        pytest.param(32, 2, marks=expect_leak("shifted_held_rows: their noise is seeded by key")),
+    ],
+)
+def test_replays_of_integer_rows_with_other_times_do_not_reveal_a_sample(
+    feature_count, repeat_count
+):
+    rows = np.random.default_rng(0).normal(0, 10, (4, feature_count)).round()
+    model, total, sums = create_seeded_model(feature_count), 0, np.zeros(rows.shape)
+    # The first row of each block occurs `repeat_count` times.
+    weights = np.array([np.insert([repeat_count, 1, 1], index, 0) for index in range(4)])
     for step in range(100):
-        model.add_samples(np.delete(rows, step % 4, 0), [1] * 3, 1000.5 * step + np.arange(3))
+        block = rows.repeat(weights[step % 4], axis=0)
+        model.add_samples(block, [1] * len(block), 1000.5 * step + np.arange(len(block)))
         upload, previous_total = model.build_upload(), total
         total = upload.sample_counts[0] * upload.get_prototypes()[0].astype(np.float64)
         sums[step % 4] += (total - previous_total) / 25
+    errors = np.linalg.solve(weights, sums) - rows
     with check_promise():
-        assert np.std(sums.sum(axis=0) / 3 - sums - rows) > 3.5
+        assert (errors if repeat_count == 1 else errors[0]).std() > 3.5
 
 
-@expect_leak("constant_feature_has_no_noise: only then is the mean of integer rows an integer")
-def test_upload_does_not_show_which_integer_features_a_block_shares():
-    rows, model = (
-        np.random.default_rng(0).normal(size=(3, 512)).round(),
-        SiteModel(create_encoder(512)),
-    )
-    model.add_samples(rows, [1] * 3)
-    [prototype] = model.build_upload().get_prototypes()
-    is_integer = prototype == prototype.round()
+@pytest.mark.parametrize(("feature_count", "zero_share"), [(2, 0), (8, 0.3), (8, 0.7)])
+def test_noise_of_frequent_integer_rows_does_not_bias_the_prototype(feature_count, zero_share):
+    random, model = np.random.default_rng(0), create_seeded_model(feature_count)
+    rows = random.poisson(5, (1500, feature_count)) * (random.random((1500, 1)) >= zero_share)
+    model.add_samples(rows, [1] * 1500, np.arange(1500))
+    errors = model.build_upload().get_prototypes()[0] - model.get_samples()[0].mean(axis=0)
+    assert np.sqrt(np.square(errors).mean()) < 0.15 * rows.std()
+
+
+@pytest.mark.parametrize(
+    ("feature_count", "step", "has_float_feature"),
+    [
+        (512, 1, False),
+        (8, 0.1, False),
+        pytest.param(512, 1, True, marks=expect_leak("constant_feature_among_floats: no floor")),
+        pytest.param(512, 100, False, marks=expect_leak("constant_feature_of_large_step: step 1")),
+    ],
+)
+def test_upload_does_not_show_which_quantized_features_a_block_shares(
+    feature_count, step, has_float_feature
+):
+    random, is_shared = np.random.default_rng(0), []
+    for _ in range(2048 // feature_count):
+        values = random.normal(size=(3, feature_count)).round()
+        rows, model = step * values, create_seeded_model(feature_count)
+        rows[:, 0] += has_float_feature * random.normal(size=3)
+        model.add_samples(rows, [1] * 3)
+        mean = model.build_upload().get_prototypes()[0] / step
+        is_shared.extend((values == mean.round()).all(axis=0)[np.abs(mean - mean.round()) < 0.02])
     with check_promise():
-        # That share is 0.3 for the exact mean.
-        assert not is_integer.any() or (rows == prototype).all(axis=0)[is_integer].mean() < 0.5
+        # That share is 0.26 for the exact mean.
+        assert np.mean(is_shared) < 0.35
+
+
+def test_noise_of_a_constant_feature_is_below_the_quantization_step():
+    model = create_seeded_model(2)
+    model.add_samples([[0.002, 10.125], [0.002, 20.5], [0.002, 30.75]], [1] * 3)
+    assert 1e-6 < abs(model.build_upload().get_prototypes()[0, 0] - 0.002) < 0.001
 
 
 def test_noise_cannot_be_projected_out_of_a_wide_embedding():
