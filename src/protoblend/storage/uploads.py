@@ -39,6 +39,9 @@ _INDEX_TIMEOUT_SECONDS = 1.0
 # The same holds for a slow device.
 _CONFIRMATION_TIMEOUT_SECONDS = 1.0
 _CONFIRMATION_THREAD_COUNT = 8
+# After a timeout, no confirmation starts for this long. Reads that come too late confirm nothing,
+# but would saturate the device and delay every batch: see journal/bug-slow-reads-starve-uploads.md.
+_CONFIRMATION_BACKOFF_SECONDS = 5.0
 
 
 def get_upload_segment(payload_round: int) -> SegmentKey:
@@ -83,6 +86,7 @@ class UploadStore:
         self._checks: dict[int, _IndexCheck] = {}
         self._executor = ThreadPoolExecutor(_CONFIRMATION_THREAD_COUNT, "confirmation")
         self._confirmation_slots = asyncio.Semaphore(_CONFIRMATION_THREAD_COUNT)
+        self._next_confirmation_time = 0.0
 
     def cache_payloads(self, records: Records) -> None:
         """Nodes read an upload soon after its commit, and must not wait for a disk then."""
@@ -113,6 +117,8 @@ class UploadStore:
         self, references: list[PayloadReference], open_round: int
     ) -> list[PayloadReference]:
         """Return the references whose payloads the device does not return intact and in time."""
+        if time.monotonic() < self._next_confirmation_time:
+            return references
         prefixes: dict[int, set[int]] = collections.defaultdict(set)
         for payload_round, prefix in references:
             prefixes[payload_round].add(prefix)
@@ -130,9 +136,11 @@ class UploadStore:
                         )
 
         if any(indexes.values()):
-            with contextlib.suppress(TimeoutError):
+            try:
                 async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
                     await self._run_confirmation(confirm_payloads)
+            except TimeoutError:
+                self._next_confirmation_time = time.monotonic() + _CONFIRMATION_BACKOFF_SECONDS
         return [key for key in references if key[1] not in confirmed.get(key[0], ())]
 
     async def _run_confirmation(self, confirm: Callable[[], None]) -> None:

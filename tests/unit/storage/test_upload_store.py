@@ -1,3 +1,6 @@
+import threading
+from types import SimpleNamespace
+
 import pytest
 
 from protoblend.storage import uploads
@@ -25,3 +28,25 @@ def test_a_slow_read_extends_the_cache_for_a_minute(monkeypatch, elapsed_seconds
         store.cache_payloads({digest: b"payload"})
         clock.seconds += 1
     assert list(store.get_cached_payloads(digests)) == digests[-expected_count:]
+
+
+async def test_a_device_that_missed_a_confirmation_is_not_read_for_a_while(monkeypatch):
+    monkeypatch.setattr(uploads, "time", clock := Clock())
+    monkeypatch.setattr(uploads, "_CONFIRMATION_TIMEOUT_SECONDS", 0.5)
+    is_fast, reads = threading.Event(), []
+
+    def confirm_records(key, index, prefixes):
+        reads.append(prefixes)
+        is_fast.wait()
+        return prefixes
+
+    segments = SimpleNamespace(load_index=lambda key: "index", confirm_records=confirm_records)
+    store = uploads.UploadStore(segments)
+    try:
+        assert await store.find_absent([(1, 7)], 2) == [(1, 7)]
+    finally:
+        is_fast.set()
+    assert await store.find_absent([(1, 8)], 2) == [(1, 8)]
+    clock.seconds += 6
+    assert await store.find_absent([(1, 9)], 2) == []
+    assert {8} not in reads
