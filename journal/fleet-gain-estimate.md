@@ -108,3 +108,32 @@ without a switch are in the `deployment` mix. That round adds labels, and its tr
 The margins are wide. Only 57 pilots get the verdict "helps". The default fleet of `simulate` at 400 sites gets 0.55 ± 0.58,
 which is still unclear, although an in-process run of that fleet had a true gain of 0.72. A second blend for each scorer, chosen as
 if it had no labels, would remove one source of bias and allow a smaller margin. It needs a change of the protocol, and was not built.
+
+## Attempts at a narrower margin
+
+Each row changes one thing, on the stored uploads of 36 pilots (seeds 0 to 35). A switch to `fedproto` costs over 0.2 in 22 of them.
+
+| Change | Covered | Under `fedproto` | "Helps" | Switches found | False trends | Median margin |
+|---|---|---|---|---|---|---|
+| None | 36 | 33 | 19 | 19 | 1 | 0.58 |
+| A cohort with under 3 scorers takes those of its room type | 35 | 32 | 20 | 19 | 1 | 0.56 |
+| A score's gain counts up to 5 people | 36 | 33 | 20 | 19 | 4 | 0.53 |
+| The bias shares 0.05 and 0.15 | 35 | 32 | 20 | 19 | 1 | 0.53 |
+| A trend needs half of the sampling margin | 36 | 33 | 19 | 20 | 3 | 0.58 |
+| **A trend needs the periods' median margin, if the newest is larger** | 36 | 33 | 19 | 20 | 1 | 0.58 |
+
+The estimate's root mean square error is 0.35, so the margin is no wider than its error requires. Only better scores can narrow it.
+The last row was kept, because one switch had widened the margin so far that a fall of 3.4 people was "unknown".
+
+With the final code, 42 of the fresh pilots were run again: the even seeds from 1000 to 1054, and the odd ones to 1027. The estimate covered 40, also under
+`fedproto`. The verdict was "helps" in 22, and never had the wrong sign. 21 of 26 switches were found, and 4 pilots had a trend without one. The median
+margin for trends changed none of these counts.
+
+`simulate` prints a gain of 1.18 for its fleet of 400 sites, which is above the report's interval. Its baselines differ: it lets a site that has labelled only
+its empty room count alone, and the report gives that site the best constant. How much of the difference that explains was not measured again.
+
+## A bug of `simulate`
+
+Its default rounds were meant to be just long enough for the sites to apply their blends. But the sites compared that length with the time left in a round,
+23.9 s of 24. So 400 sites in two processes applied no blend and got no warning, and neither would a run with the interval that the warning advises.
+They now compare the interval itself. `test_a_run_gives_a_report_of_the_gain_by_labels` uses exactly the required length.
