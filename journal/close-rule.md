@@ -70,3 +70,11 @@ this costs some sites a second watch: by calculation, half of them if blends tak
 
 **Tests.** `tests/unit/node/state/rounds/test_close_rule.py` runs the real clocks and heartbeats of up to five nodes in
 simulated time. It replaces three files that scripted the internals of the old clock.
+
+## A later bug: a starting node doubled one fast clock
+
+A node's own timer stood in for that of a live node without one. A restarting node answers heartbeats before it has
+read the log, so one fast clock and an ordinary restart closed a round of 600 s after 560 s, in simulation. The stand-in
+now counts only after 10 s in which it alone would have completed the majority. A bare majority with a node that cannot
+read the log closes that much later. Judging such a node by its wall clock was rejected, because a slow one would block
+the close without a bound.

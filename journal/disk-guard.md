@@ -70,3 +70,16 @@ disk of 0.3.1 passes too. Without birth times, the ctime decides as before.
 an older sentinel. So the data directory now gets a new one every second instead of every ten, for one more flush a
 second. Such a restore of a copy from the node's last second is no longer noticed. For `rsync`, which skips unchanged
 files, that window has shrunk from ten seconds to one.
+
+### That second lost a receipt
+
+On real nodes, node 2 was copied, and then acknowledged an upload with node 1. Both were killed, and `cp -a` put the copy
+back over the existing files. Nodes 2 and 3 served, and the receipt answered 404 on all three, also after node 1 had returned.
+
+No attribute tells that restore from `chown`, but it deletes no file. So the commit record renames an empty file to its
+location before each vote, and is damaged if it ends before that name. This takes about 20 microseconds and no flush.
+It also covers `rsync` without `--delete`. If every node is rolled back in this way, the cluster needs `recover`; replace
+the directories instead.
+
+**Open:** `rsync --delete` removes that name, so it still hides a copy from the last second. A check of the name's birth time would
+notice it, but needs a rule for a copy that lacks the file. A node that saw the newer counter does not help within one count.

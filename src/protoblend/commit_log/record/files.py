@@ -5,7 +5,9 @@ size, a CRC-32 that continues the previous frame's, and a `Frame` in MessagePack
 write and one fdatasync, so it replaces entries atomically.
 
 `commit-record.head` is written after that fdatasync and before the vote. A frame that is invalid
-below the head is therefore damage, and one above it is a torn write.
+below the head is therefore damage, and one above it is a torn write. The empty file
+`commit-record/LOCATION.end` is renamed with each head. A restore into the existing files overwrites
+the head, but leaves that name.
 """
 
 import contextlib
@@ -24,6 +26,7 @@ from protoblend.commit_log.record.chain import NULL_POSITION, Chain, Frame, appl
 from protoblend.runtime.files import create_directory, is_path_present, sync_path, write_file
 
 RECORD_DIRECTORY, HEAD_FILE = "commit-record", "commit-record.head"
+_ENTRIES_SUFFIX, _END_SUFFIX = ".entries", ".end"
 _MAGIC = b"PBCOMM01"
 _FRAME_HEADER = struct.Struct("<II")
 _LOCATION_SLOT, _FIRST_FILE_SLOT = 0, 1
@@ -84,8 +87,8 @@ class RecordFiles:
         self._forget_files()
         chain, durable_index, last = Chain(NULL_POSITION), -1, Frame(NULL_POSITION, [], 0, 0)
         head_location, first_number, damage = self._read_head()
-        head_location = max(head_location, min_location)
         try:
+            head_location = max(head_location, min_location, *self._list_numbers(_END_SUFFIX))
             for number in (number for number in self._list_numbers() if number >= first_number):
                 if number != first_number + len(self._start_indexes):
                     raise ValueError(f"a file before {self._get_path(number)} is missing")
@@ -180,6 +183,16 @@ class RecordFiles:
         write_head_file(self._head_path, location, min(self._start_indexes), is_durable=False)
         self._extents[number] = end_offset, zlib.crc32(self._pending, self._extents[number][1])
         self.location, self._pending = location, b""
+        # A full disk may refuse the new name, and must keep voting.
+        with contextlib.suppress(OSError):
+            self._rename_end_file()
+
+    def _rename_end_file(self) -> None:
+        path = self._directory / f"{self.location}{_END_SUFFIX}"
+        if locations := self._list_numbers(_END_SUFFIX):
+            path.with_stem(str(locations[-1])).rename(path)
+        else:
+            path.touch(0o600)
 
     def find_damaged_file(self) -> Path | None:
         """Return a file whose fsynced part has changed. Another thread may append meanwhile."""
@@ -235,10 +248,10 @@ class RecordFiles:
         self._extents[number] = len(_MAGIC), self._checksum
         self.location = number * _LOCATIONS_PER_FILE + len(_MAGIC)
 
-    def _list_numbers(self) -> list[int]:
+    def _list_numbers(self, suffix: str = _ENTRIES_SUFFIX) -> list[int]:
         names = os.listdir(self._directory) if is_path_present(self._directory) else []
-        stems = (name.removesuffix(".entries") for name in names if name.endswith(".entries"))
+        stems = (name.removesuffix(suffix) for name in names if name.endswith(suffix))
         return sorted(int(stem) for stem in stems if stem.isdecimal())
 
     def _get_path(self, number: int) -> Path:
-        return self._directory / f"{number}.entries"
+        return self._directory / f"{number}{_ENTRIES_SUFFIX}"

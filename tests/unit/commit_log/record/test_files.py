@@ -32,6 +32,12 @@ class Writer:
     def get_path(self, number=1):
         return self.directory / RECORD_DIRECTORY / f"{number}.entries"
 
+    def restore_head(self, content):
+        """Undo the two updates that follow a frame's flush."""
+        (self.directory / HEAD_FILE).write_bytes(content)
+        for path in self.directory.glob(f"{RECORD_DIRECTORY}/*.end"):
+            path.unlink()
+
     def read_frames(self, number=1):
         return self.get_path(number).read_bytes().rstrip(b"\0")
 
@@ -66,7 +72,7 @@ def test_a_torn_write_is_dropped_whole_and_overwritten(writer):
     content = writer.read_frames()
     for kept_size_bytes in range(size_bytes, len(content)):
         writer.get_path().write_bytes(content[:kept_size_bytes].ljust(1000, b"\0"))
-        (writer.directory / HEAD_FILE).write_bytes(head)
+        writer.restore_head(head)
         assert load_entries(writer.directory) == ([b"a", b"b"], 12)
     (files := RecordFiles(writer.directory)).load()
     files.append_frame(Frame(writer.chain.get_position(11), [b"d"], 10, 10))
@@ -77,7 +83,7 @@ def test_a_frame_after_the_head_is_loaded_but_counts_only_once_it_is_written_aga
     writer.write_entries(b"a")
     head = (writer.directory / HEAD_FILE).read_bytes()
     writer.write_entries(b"b")
-    (writer.directory / HEAD_FILE).write_bytes(head)
+    writer.restore_head(head)
     assert load_entries(writer.directory) == ([b"a", b"b"], 11)
     writer.files.load()
     # After a failed fsync, the device may lack what the page cache has returned.
@@ -110,13 +116,15 @@ def test_a_missing_file_is_noticed(writer, name):
     assert RecordFiles(writer.directory).load().damage
 
 
-def test_a_rollback_is_noticed_by_the_head_and_then_by_the_guards_location(writer, tmp_path):
+def test_a_rollback_is_noticed_by_the_head_the_end_file_and_the_guards_location(writer, tmp_path):
     writer.write_entries(b"a")
     content, head = writer.read_frames(), (tmp_path / HEAD_FILE).read_bytes()
     writer.write_entries(b"b")
     writer.get_path().write_bytes(content)
     assert "lacks entries" in RecordFiles(tmp_path).load().damage
     (tmp_path / HEAD_FILE).write_bytes(head)
+    assert "lacks entries" in RecordFiles(tmp_path).load().damage
+    writer.restore_head(head)
     assert "lacks entries" in RecordFiles(tmp_path).load(writer.files.location).damage
 
 
@@ -153,6 +161,7 @@ def test_a_full_disk_continues_in_the_space_of_the_newest_file(writer, monkeypat
     size_bytes = writer.get_path().stat().st_size
     monkeypatch.setattr(shutil, "disk_usage", lambda path: Mock(free=0))
     monkeypatch.setattr(os, "posix_fallocate", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+    monkeypatch.setattr(os, "rename", Mock(side_effect=OSError(errno.ENOSPC, "full")))
     for _ in range(15):
         writer.write_entries(b"close")
     assert load_entries(writer.directory)[1] == 26

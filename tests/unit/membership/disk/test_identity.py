@@ -6,9 +6,12 @@ from pathlib import Path
 
 import pytest
 
+from protoblend.commit_log.record.chain import Frame, Position
+from protoblend.commit_log.record.files import RecordFiles
 from protoblend.config.node import ConfigError
 from protoblend.membership.disk.identity import Disk
 from tests.support.faults import disks
+from tests.support.promises import BrokenPromiseError, check_promise
 
 WAL_PATH = "etcd/member/wal/0000000000000000-0000000000000000.wal"
 
@@ -79,6 +82,40 @@ def test_a_restore_into_the_existing_files_is_noticed_after_one_count(disk, tmp_
     time.sleep(0.02)
     disks.copy_path(f"{tmp_path}/copy/.", disk.directory)
     assert load_status(disk.directory) == "copied"
+
+
+@pytest.mark.parametrize(
+    "deletes_newer_files",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="last_second_copy_loses_uploads: `rsync --delete` keeps an unchanged "
+                "sentinel, and deletes the record's end file",
+                raises=BrokenPromiseError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_a_restore_into_the_existing_files_is_noticed_after_one_vote(
+    disk, tmp_path, deletes_newer_files
+):
+    files = RecordFiles(disk.directory)
+    files.append_frame(Frame(Position(10, b"state"), [], 10, 10))
+    disks.copy_path(disk.directory, tmp_path / "copy")
+    old_paths = set(disk.directory.rglob("*"))
+    files.append_frame(Frame(Position(10, b"state"), [b"receipt"], 10, 10))
+    time.sleep(0.02)
+    disks.copy_path(f"{tmp_path}/copy/.", disk.directory)
+    if deletes_newer_files:
+        for path in set(disk.directory.rglob("*")) - old_paths:
+            path.unlink()
+    stored = RecordFiles(disk.directory).load()
+    assert stored.chain.last_index == 10
+    with check_promise():
+        assert stored.damage or load_status(disk.directory) != "intact"
 
 
 def test_a_file_copy_is_noticed(disk, tmp_path):

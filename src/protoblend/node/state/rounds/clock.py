@@ -24,6 +24,8 @@ ROUND_TIMER_FILE = "round-timer"
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 # The other nodes' timers can change during a wait.
 _MAX_WAIT_SECONDS = 0.5
+# A starting node sets its timer within this. One that cannot read the log must not block the close.
+_UNSET_TIMER_TIMEOUT_SECONDS = 10.0
 # Wall clocks that differ by less than this agree.
 _CLOCK_TOLERANCE_SECONDS = 5.0
 # Sites see a round only once the previous close is confirmed, which can take most of a short round.
@@ -58,6 +60,8 @@ class RoundClock:
         self._boot_id = _BOOT_ID_PATH.read_text()
         self._saved_timer = saved_timer
         self._timer: RoundTimer | None = None
+        # The monotonic time from which this node's timer stands in for unset ones in a close.
+        self._fallback_time = math.inf
 
     def get_seconds_until_close(self) -> float:
         return max(0.0, self._get_due_time() - time.monotonic())
@@ -178,8 +182,17 @@ class RoundClock:
             )
 
     def _is_due(self) -> bool:
-        expired_count = sum(item <= time.monotonic() for item in self._list_expiry_times())
-        return expired_count >= self._heartbeats.get_majority_size()
+        """An unset timer counts only after a timeout, or one fast clock would count twice."""
+        expiry_times, now = self._list_expiry_times(), time.monotonic()
+        majority_size = self._heartbeats.get_majority_size()
+        if sum(item <= now for item in expiry_times) < majority_size:
+            self._fallback_time = math.inf
+            return False
+        self._fallback_time = min(self._fallback_time, now + _UNSET_TIMER_TIMEOUT_SECONDS)
+        closes_at = self._follower.state.open_round.record.closes_at
+        countdowns = self._heartbeats.list_round_countdowns(closes_at)
+        pending_count = sum(item is None or item.expiry_time > now for item in countdowns)
+        return len(expiry_times) - pending_count >= majority_size or now >= self._fallback_time
 
     def create_manual_close(self, round_number: int, audit: AuditRecord) -> CloseRound:
         """The next deadline follows from this time, so one slow clock must not decide it."""

@@ -155,6 +155,23 @@ async def test_a_fast_clock_closes_no_round_beside_a_silent_node(create_cluster,
     assert await cluster.run_until_close() == pytest.approx(600, abs=1)
 
 
+@pytest.mark.parametrize("is_reboot", [False, True])
+async def test_a_fast_clock_closes_no_round_beside_a_starting_node(create_cluster, is_reboot):
+    cluster = create_cluster()
+    cluster.nodes["a"].monotonic_rate = 1.08
+    for end_seconds in (560, 580):
+        assert await cluster.run_until(end_seconds) is None
+        cluster.restart_nodes("c", is_reboot)
+    assert await cluster.run_until_close() == pytest.approx(600, abs=1)
+
+
+async def test_a_node_that_never_sets_a_timer_delays_a_bare_majority_by_10_seconds(create_cluster):
+    cluster = create_cluster()
+    cluster.stop_nodes("c")
+    cluster.nodes["b"].clock = AsyncMock()
+    assert [await cluster.run_until_close() for _ in range(2)] == [610, 1210]
+
+
 @pytest.mark.parametrize("offset_seconds", [-HOUR_SECONDS, -8, 2, 8, HOUR_SECONDS])
 @pytest.mark.parametrize(("names", "stepped_names"), [("abc", "a"), ("abc", "ab"), ("a", "a")])
 async def test_a_step_moves_no_close_and_closes_at_follows_a_majority(
