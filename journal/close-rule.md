@@ -78,3 +78,12 @@ read the log, so one fast clock and an ordinary restart closed a round of 600 s 
 now counts only after 10 s in which it alone would have completed the majority. A bare majority with a node that cannot
 read the log closes that much later. Judging such a node by its wall clock was rejected, because a slow one would block
 the close without a bound.
+
+Two more early closes were seen on real nodes, and remain:
+
+- **The limit needs only a majority to reboot.** Two of three nodes lost their timers in a full restart with a step, and
+  closed the round 2 s early, as soon as they were up. While the third is down, the two histories above apply to them.
+  They do not wait for a third that is still starting, although they could.
+- **A fast clock beside a dead node shortens the next round.** With one clock at 1.6 times its rate, a round of 20 s opened with 9 s
+  left. By the code, `closed_at` extrapolates the dead node's clock at the observer's rate, and the next duration
+  counts from there. Two nodes of three are faulty here, so no promise covers it.

@@ -266,6 +266,23 @@ async def test_only_a_reboot_of_every_machine_hides_a_step(
     assert await cluster.run_until(cluster.seconds + 60) is None
 
 
+@pytest.mark.parametrize(
+    ("outage_seconds", "step_seconds"), [(HOUR_SECONDS + 20, 0), (20, HOUR_SECONDS)]
+)
+async def test_a_rebooted_majority_cannot_wait_for_the_timer_of_a_stopped_node(
+    create_cluster, outage_seconds, step_seconds
+):
+    cluster = create_cluster()
+    await cluster.run_until(100)
+    cluster.stop_nodes("abc")
+    await cluster.run_until(100 + outage_seconds)
+    cluster.set_wall_offset("abc", step_seconds)
+    cluster.restart_nodes("ab", is_reboot=True)
+    assert await cluster.run_until_close() == 100 + outage_seconds
+    cluster.restart_nodes("c", is_reboot=False)
+    assert await cluster.run_until(cluster.seconds + 60) is None
+
+
 @pytest.mark.parametrize("seed", range(20))
 async def test_random_steps_and_restarts_move_no_close(create_cluster, seed):
     generator, cluster = random.Random(seed), create_cluster("abcde")
