@@ -22,6 +22,7 @@ def show_status(
     ] = False,
 ) -> None:
     """Show the open round and the state of every node."""
+    from protoblend.admin.client.settings import describe_unfinished_upgrade
     from protoblend.admin.client.status import collect_status_with_retries
     from protoblend.protocol.health import describe_health
 
@@ -36,6 +37,8 @@ def show_status(
     if as_json:
         print_json(status)
     else:
+        if status.has_quorum:
+            health.details += call_cluster(cluster, describe_unfinished_upgrade)
         _print_status(status, health)
         _warn_of_expiry(cluster, status)
     if check and (health.level != "good" or status.has_unfinished_rotation):

@@ -82,9 +82,16 @@ class StoredLog:
         request = {"key": self._prefix, "range_end": self._prefix + b"\xff", "serializable": True}
         self._connection.request("POST", "/v3/kv/range", msgspec.json.encode(request | options))
         response = self._connection.getresponse()
-        if response.status != 200:
-            raise ValueError(f"etcd cannot read {options}: {response.read()[:200]!r}")
-        return msgspec.json.decode(response.read(), type=_Range, strict=False)
+        body = response.read()
+        if response.status == 200:
+            return msgspec.json.decode(body, type=_Range, strict=False)
+        if b"required revision has been compacted" in body:
+            raise ValueError(
+                f"etcd has compacted log index {options['revision']}, so this disk supplies none "
+                f"of the commits from there to {self.last_index}, which may include revocations. "
+                "`protoblend recover` of release 0.3.1 can read them; see docs/backup.md"
+            )
+        raise ValueError(f"etcd cannot read {options}: {body[:200]!r}")
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
 """Parses cluster settings from command-line values."""
 
+import asyncio
 import math
 from collections.abc import Mapping, Sequence
 
@@ -8,7 +9,11 @@ import msgspec
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.commands import FEATURE_LEVEL, NEWEST_VERSIONS
+from protoblend.protocol.admin import ClusterVersions
+from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.rounds import RoundSettings
+
+_VERSIONS_TIMEOUT_SECONDS = 3.0
 
 
 def parse_settings(values: Mapping[str, object]) -> RoundSettings:
@@ -57,12 +62,34 @@ async def describe_versions(client: AdminClient) -> list[str]:
     lines = [f"Feature level {versions.current.feature_level}. The algorithm version {pin}."]
     is_final = versions.is_algorithm_pinned or versions.current == NEWEST_VERSIONS
     if versions.current.feature_level < FEATURE_LEVEL or not is_final:
-        for name, supported in versions.nodes.items():
-            if supported is None:
-                lines.append(f"Waiting for {name}: start it, or run `protoblend nodes remove`.")
-            elif supported != NEWEST_VERSIONS:
-                lines.append(f"Waiting for {name}: upgrade it.")
+        lines += _describe_blocking_nodes(versions)
     return lines
+
+
+async def describe_unfinished_upgrade(client: AdminClient) -> list[str]:
+    """Return no sentence at `FEATURE_LEVEL`, or if no node answers within the timeout."""
+    try:
+        versions = await asyncio.wait_for(client.get_versions(), _VERSIONS_TIMEOUT_SECONDS)
+    except (ProblemError, TimeoutError):
+        return []
+    if (level := versions.current.feature_level) >= FEATURE_LEVEL:
+        return []
+    headline = (
+        f"The upgrade is unfinished: the cluster has feature level {level} of {FEATURE_LEVEL}. "
+        "An upgraded node has no commit record until it rises, so damage to one etcd log can lose "
+        "an upload."
+    )
+    return [headline, *_describe_blocking_nodes(versions)]
+
+
+def _describe_blocking_nodes(versions: ClusterVersions) -> list[str]:
+    return [
+        f"Waiting for {name}: upgrade it."
+        if supported
+        else f"Waiting for {name}: start it, or run `protoblend nodes remove`."
+        for name, supported in versions.nodes.items()
+        if supported != NEWEST_VERSIONS
+    ]
 
 
 def _parse_number(assignment: str, text: str) -> float:
