@@ -87,9 +87,55 @@ Seed 2 checked two shortcuts. At 1,200 rows an hour and with 10 labels, the same
 8 / 0.02. Ten generated scenarios that were counted in order harmed at most 5% of their sites, except `motion` with
 `correlated` (9%) and `multipath` with `gain_change` (8%).
 
+## Attempts to lower the harm further
+
+Each variant adds constants to the rule. All were searched again on seed 0 and on generated fleets, for the summed
+gain with a penalty on harm, and scored on seed 1 and other fleets. None was kept: each moves along the same trade of
+gain against harm. Each site-day is scored on about 400 of its rows. With 57, the sampling noise alone looked like harm, and the search
+drove the free move to 0.
+
+| Variant | Same, 3 | Same, 10 | Other, 10 | Other, 100 | `motion` drift |
+|---|---|---|---|---|---|
+| The rule as it is | 8 / 0.14 | 10 / 0.06 | 10 / 0.03 | 12 / -0.08 | 12 / 0.36 |
+| Its constants, searched again | 10 / 0.15 | 10 / 0.06 | 10 / 0.03 | 9 / -0.08 | 12 / 0.37 |
+| A slope above the threshold | 10 / 0.15 | 9 / 0.06 | 10 / 0.03 | 13 / -0.08 | 13 / 0.37 |
+| A threshold from the two intervals' widths | 9 / 0.15 | 12 / 0.07 | 10 / 0.03 | 13 / -0.09 | 13 / 0.38 |
+| A lower threshold below the labels | 14 / 0.17 | 13 / 0.07 | 10 / 0.04 | 13 / -0.08 | 11 / 0.37 |
+| Half of each move above the labels, and a floor under its evidence | 10 / 0.14 | 11 / 0.06 | 10 / 0.02 | 12 / -0.04 | 9 / 0.38 |
+
+A blend has no count of its peers, but a class that few of them hold has less support than the others. I made the half
+weight a share of the blend's greatest support. On both seeds together, that did no better than a larger constant:
+
+| Half weight | Same, 3 | Same, 10 | Other, 30 | `motion` correlated | `motion` drift |
+|---|---|---|---|---|---|
+| 1 sample | 7 / 0.20 | 7 / 0.09 | 10 / -0.04 | 8 / 0.52 | 9 / 0.33 |
+| 8 samples | 5 / 0.18 | 5 / 0.08 | 9 / -0.03 | 7 / 0.46 | 7 / 0.28 |
+| 0.1 of the greatest support | 5 / 0.18 | 5 / 0.08 | 10 / -0.04 | 7 / 0.47 | 7 / 0.29 |
+| 0.3 of it | 3 / 0.13 | 3 / 0.05 | 8 / -0.03 | 5 / 0.37 | 5 / 0.23 |
+
+Of the CPU time of rounds with 1,024 features, the state's fits take 57%, the site's own scoring 33% and the prototypes 7%.
+No single step dominates: the largest is the inverse Cholesky factor, with 19%. Skipping the scoring in a round that refits would
+stop it for good at a site with a door counter, which refits in every round.
+
+## Another recording
+
+WiCount (in `github.com/RS2002/CSI-BERT2`) has one ESP32-S3 link in a meeting room with 0 to 3 people. No constant was chosen on it.
+I made four sites from 13 subcarriers each, with 15 motion features for every 3 s, and three days from thirds of each count's
+recordings. The counts 0 and 3 have one recording each, so this shows little drift, and the peers see the same packets.
+
+| Labels | 0 | 3 | 10 | 30 | 100 |
+|---|---|---|---|---|---|
+| MAE of occupied rows, without and with sharing | 2.00, 0.49 | 1.04, 0.63 | 0.81, 0.67 | 0.77, 0.59 | 0.48, 0.47 |
+| Harmed % of 36 site-days | 0 | 3 | 3 | 3 | 3 |
+
 ## Still open
 
 - With peers in the same room and up to 10 labels, 63% of the gain remains, not 70%. On seed 0 it was 74%.
+- On the fresh seed 404, 5 of 48 scenarios harm over 5% of their sites. The fresh recorded seeds 3 and 4 have up to 22% with 3 labels,
+  and up to 12% from 10 on.
+- On `latent`, seed 401, the MAE is 3% to 8% above that of `a183d6f6`: 0.50 against 0.49 for `standard`, 0.59 against 0.55 for `few_samples`,
+  and 0.65 against 0.60 for `correlated`. All three miss `benchmarks.accuracy.regression`, which before missed the last. Its saved figures stay,
+  because new ones would hide that cost.
 - A day of strong drift puts rows beyond the site's curve, exactly as a fuller room does. One such site-day lost 3.8.
   A floor under the required share of rows cost the `low` labels as much as it saved. `capacity` prevents it.
 - Every fit with a blend now needs two curves. The one without the blend is reused when only the blend changes.

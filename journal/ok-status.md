@@ -18,7 +18,7 @@ them, in percent.
 | The model's own probability of an error over 3 is below 0.2% | 27 / 1.7 | 49 / 0.6 | 63 / 0.2 | 15 / 11.6 | 41 / 3.0 |
 | The interval has at most 3 counts | 13 / 3.6 | 37 / 1.4 | 52 / 0.2 | 10 / 9.7 | 30 / 2.7 |
 | A logistic model of 26 signals, fitted to most of the scored rows | 16 / 1.4 | 36 / 1.9 | 49 / 0.1 | 10 / 0.8 | 23 / 0.5 |
-| **The width, plus an allowance for the labels** | 5 / 1.9 | 24 / 1.0 | 52 / 0.2 | 2 / 1.4 | 17 / 0.8 |
+| **The width, plus an allowance for the labels** (the first rule, commit `65dcc4b2`) | 5 / 1.9 | 24 / 1.0 | 52 / 0.2 | 2 / 1.4 | 17 / 0.8 |
 
 Wrong guess: I expected the posterior to know when it is wrong. With few labels it is sharpest where it errs, because a
 row resembles the one recording of some count. Nine people were counted as 4 with a narrow interval, by both curves.
@@ -28,7 +28,7 @@ Errors over 3 are common in the middle of a room for 10: 10% to 27% of the rows 
 rule that reaches 1% therefore marks most of those rows. This is the cost of the status, also where it is not
 needed: `latent` has no wrong rows, and only 45% to 100% of them are `ok` in most scenarios.
 
-## What each term gains
+## What each term of the first rule gained
 
 - **The share of rows at the highest label.** With `low` labels, it lowered the wrong rows from 7.8% to 1.1% with peers in
   the same room, and from 21% to 3.9% with the others.
@@ -49,16 +49,67 @@ needed: `latent` has no wrong rows, and only 45% to 100% of them are `ok` in mos
 My first version of the gain check took the limited fit's unadapted curve as its fallback. That curve explains a change of
 gain as people with a small residual, so it replaced the check exactly when it was needed.
 
-## Result on seed 1
+## The first rule on seed 1
 
 Recorded days have 0.04% to 0.44% wrong `ok` rows, with a coverage of 0.76 to 0.88. The share of occupied rows that are `ok` is
-1% to 5% with 10 labels, 18% to 20% with 30, and 43% to 49% with 100. [Accuracy](../docs/accuracy.md#harm-and-the-status-ok) has all figures.
+1% to 5% with 10 labels, 18% to 20% with 30, and 43% to 49% with 100.
+
+That seed was lucky. A few site-days hold most wrong rows, so one seed says little. With 10 or 30 labels, seed 0 has up to 2.2% and
+seed 3 up to 2.1%. The first rule also had two holes:
+
+- `motion` with `correlated` had 3.5%. Its sites have about 100 samples, but from three or four periods.
+- No benchmark scored a site without a blend. With `low` labels, 10% of its `ok` rows were wrong. Most had an interval of one
+  count, which was exempt: adapting moves the curve under the rows, and seven or more people become a sharp 3.
+
+## The second rule
+
+I saved every row's signals, and tried rules on those. Constants were chosen on the recorded seeds 0, 1 and 3, and on the
+generators' seeds 401, 402, 411 and 412. The rows without a blend are the site's own curve in the same runs.
+
+| Attempt | Result |
+|---|---|
+| Boosted trees on 22 signals, as a ceiling | 15%, 37% and 60% `ok` with 10, 30 and 100 labels, but 2.1% wrong with 10. They can tell the two rooms by their highest label, which no other room allows |
+| The probability of a far error, from a heavy-tailed model with 6 to 15 fitted constants | At most 9 points more `ok` rows than the first rule, and 1.5% to 7.7% wrong with `low` labels in the other room |
+| An allowance that grows with the count | Fewer `ok` rows at the same error |
+| Logistic models for each direction of the error, with greedily chosen signals | Within the labels, the best signals were the width, the count 0 and the number of labelled **periods**. The number of samples was never chosen. Above the labels, they relied on the blend's range, and had 4% to 9% wrong in the other room |
+| A lower risk of a fuller room if no peer has a higher count | 20% instead of 13% `ok` with 30 labels. Rejected: if the same few people stage all visits, no peer has a higher count either |
+| A lower risk of a fuller room with more samples | 51% instead of 43% `ok` with 100 labels. Rejected: only in this benchmark do 100 labels always cover all counts |
+| Periods without a limit | Shuffled samples look like many periods: 11% to 20% wrong with `low` labels. |
+| Half the risk for an overcount | 43% instead of 38% `ok` with 100 labels, but up to 2.7% wrong with 10 or 30 on seed 3 |
+
+The chosen rule compares the squared size of the interval with the number of periods, as for the variance of a mean. It counts each
+direction in which a far error is possible. The rule about an open interval is gone. An unknown share of rows at the highest label is 0.5:
+with 0, a site's first rows were `ok`, and 6% of all `ok` rows of six fuller rooms were wrong.
+
+The three recorded seeds together, and the generators' four:
+
+| Case | First rule | Second rule |
+|---|---|---|
+| Same room, 10 labels | 5 / 1.2 | 7 / 0.4 |
+| Same room, 30 | 19 / 0.7 | 14 / 0.0 |
+| Same room, 100 | 40 / 0.3 | 38 / 0.0 |
+| Same room, `low` | 13 / 2.1 | 11 / 0.1 |
+| Other room, 10 | 1 / 1.1 | 3 / 0.8 |
+| Other room, 30 | 18 / 0.9 | 12 / 0.4 |
+| Other room, 100 | 48 / 0.3 | 36 / 0.1 |
+| Other room, `low` | 14 / 4.2 | 12 / 0.5 |
+| No blend, 30 | 27 / 1.3 | 19 / 0.9 |
+| No blend, `low` | 33 / 9.9 | 13 / 1.9 |
+| `motion` `correlated` | 21 / 2.3 | 15 / 0.5 |
+| `motion` `drift` | 17 / 1.3 | 16 / 1.2 |
+| `motion` `continuous` | 17 / 1.9 | 16 / 1.6 |
+| `latent` `few_samples` | 44 / 0.0 | 59 / 0.0 |
+
+[Accuracy](../docs/accuracy.md#harm-and-the-status-ok) has the figures of seeds on which nothing was chosen.
 
 ## Still open
 
-- With `low` labels, 1.4% and 2.9% of the `ok` rows are wrong, against 16% and 21% before.
-- `motion` with `correlated` has 3.5%, against 6.2%. Its sites have three or four long visits. An allowance from the number of visits
-  reached 1.9% on seed 0, against 2.6%, and was not kept. Counted in order on seed 2, `correlated` has 2.8% and `drift` 1.3%.
-- On generated fleets, the coverage of `ok` rows is 0.86 to 1.00, and mostly above 0.90. Many are empty rows, and `latent` errs by so
+- The aim was also more `ok` rows, and that failed. No rule that I tried had many more at 1%, unless it knew the room's size.
+  `capacity` declares that size: it raises the share from 7%, 16% and 38% to 17%, 38% and 57%.
+- On [WiCount](blend-trust.md#another-recording), 3%, 6% and 21% of the occupied rows are `ok` with 10, 30 and 100 labels, against 4%, 10% and 31%
+  with the first rule. No error of a room for 3 can exceed 3, but a site without `capacity` cannot know that.
+- With `low` labels, the fresh seed 4 has 1.5% and 2.7% wrong rows, and 4.5% without a blend. With 10 labels and peers in the
+  other room it has 1.2%. On the fresh seed 404, `motion` with `correlated` has 2.0%.
+- On generated fleets, the coverage of `ok` rows is mostly above 0.90. Many are empty rows, and `latent` errs by so
   little that any interval of three counts covers it. The intersection of the two curves' intervals lowered the recorded coverage to 0.58 to 0.79, and
   left `latent` at 0.93 or more.

@@ -42,7 +42,6 @@ PEER_CONDITIONS = {"same room": "plain", "other room": "other_room"}
 # With peers in the same room, these are scored again with the room's capacity, or without blends.
 _CAPACITY_LABELLINGS, _ALONE_LABELLINGS = ("10", "30", "100"), ("30", "30 low")
 SCENARIO_NAMES = tuple(name for name in SCENARIOS if name != "large")
-MAX_HARMED_FRACTION = 0.05
 # A count is wrong if its error exceeds this, in a room whose count never exceeds the second value.
 MAX_OK_ERROR, SMALL_ROOM_CAPACITY = 3, 10
 FIGURE_NAMES = ("none", "peer", "harmed %", "ok %", "wrong ok %", "ok coverage", "other coverage")

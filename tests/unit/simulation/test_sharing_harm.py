@@ -1,10 +1,10 @@
-"""Sharing may harm at most 5% of the sites of a generated scenario."""
+"""Sharing may harm at most 2% of the sites of this generated scenario."""
 
 from dataclasses import replace
 
 import numpy as np
 
-from benchmarks.accuracy.sharing import MAX_HARMED_FRACTION
+from benchmarks.accuracy.regression import MAX_HARMED_FRACTION
 from protoblend.evaluation import SyntheticFleet, run_evaluation
 from protoblend.evaluation.metrics import HARM_THRESHOLD
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
