@@ -67,6 +67,24 @@ before the member started.
 
 The first one shows the limit of injected errors: they reach the node's writes, but not etcd's.
 
+## What a second independent test found
+
+| Finding | State |
+|---|---|
+| A dead worker keeps a cluster at level 4, and only `settings show` said so | `status` names the level, its risk, the node and the remedy |
+| For commits that etcd had compacted, `recover` printed etcd's raw error | It names the log indexes and `recover` of 0.3.1. A test follows that advice, and gets the last receipt |
+| `recover` loses a round that was sealed while the survivor was down, with the receipts that the survivor had confirmed | Open, and also in 0.3.1. The output names the round |
+
+In the last one, the restarted node stores a checkpoint, which has only the digest of that round's manifest, before it
+fetches the manifest. `recover` starts at the newest checkpoint. A kill at the first new checkpoint file showed it in
+each of three runs: two at the rise to level 5, and one on 0.3.1. Six runs with a kill at a fixed time did not show it.
+In those, a survivor lacked only the newest receipts, which other nodes had sent.
+
+We tried to rebuild such a round by a replay from an earlier checkpoint, and dropped that. It did not save the round at
+the rise to level 5, probably because etcd had compacted those entries. A node that was down across a compaction has no
+record of the close either. The remaining option, which is untried, is to keep the earlier checkpoint and have `recover`
+prefer it until the manifests are stored.
+
 ## A diverged member
 
 The proof from two write-ahead logs is gone with their parser. Such a member answers nothing after a restart, so the

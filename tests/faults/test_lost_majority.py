@@ -17,7 +17,13 @@ from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, w
 from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.etcd import open_etcd_client
 from tests.support.faults.scenarios import create_matrix
-from tests.support.operations import assert_receipts_exist, run_round, send_uploads
+from tests.support.operations import (
+    assert_receipts_exist,
+    call_until_answered,
+    run_round,
+    send_uploads,
+)
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.released import create_released_environment
 
 
@@ -122,6 +128,51 @@ async def test_a_node_that_was_down_across_a_compaction_keeps_what_it_then_confi
     disks = read_survivor(cluster, "node3", tmp_path)
     assert (disks.state.round, disks.state.open_round.upload_count) == (5, 1)
     assert not disks.log_failures
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="recover_lacks_unfetched_manifest: a node stores a checkpoint before its manifests",
+)
+async def test_a_node_that_was_down_during_a_seal_keeps_what_it_had_confirmed(
+    create_cluster, tmp_path
+):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    receipts = await asyncio.to_thread(send_uploads, config, tokens)
+    await wait_until(
+        lambda: read_survivor(cluster, "node3", tmp_path).state.open_round.upload_count
+    )
+    await cluster.kill_nodes("node3")
+    close_request = config, config.admin_token, "POST", "/v1/admin/rounds/1/close"
+    assert (await asyncio.to_thread(call_until_answered, *close_request))[0] == 200
+
+    def has_sealed_checkpoint(name):
+        state = read_survivor(cluster, name, tmp_path).state
+        return state.round == 2 and not state.unsealed_rounds
+
+    await wait_until(lambda: has_sealed_checkpoint("node1"))
+    cluster.start_nodes("node3")
+    await wait_until(lambda: has_sealed_checkpoint("node3"))
+    await cluster.kill_nodes(*cluster.names)
+    # As if node3 had been killed between the repair of the checkpoint and that of the manifest.
+    (cluster.get_data_directory("node3") / "segments/1.manifest").unlink(missing_ok=True)
+    directory = tmp_path / "recovered"
+    options = "--cluster", config.directory, "--from", config.get_bundle_directory("node3")
+    try:
+        output = run_cli("recover", directory, *options, "--trust-survivor-tokens").stdout
+        with check_promise():
+            await asyncio.to_thread(
+                assert_receipts_exist, load_cluster(directory), tokens, receipts
+            )
+    except BrokenPromiseError:
+        assert "Missing or damaged records of 1 round: 1." in output
+        raise
+    finally:
+        if directory.exists():
+            LocalCluster(directory).stop()
 
 
 async def test_records_that_are_damaged_in_use_keep_every_vote(create_cluster, tmp_path):

@@ -1,0 +1,147 @@
+"""An upgrade from 0.3.1 that a dead worker keeps at feature level 4, without a commit record."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from protoblend.admin.client.api import AdminClient
+from protoblend.admin.provisioning.bundles import plan_cluster
+from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.commit_log.commands import FEATURE_LEVEL
+from protoblend.commit_log.interface import CompactedError
+from protoblend.config.cluster import load_cluster
+from tests.faults.conftest import delete_wal_files
+from tests.faults.test_hidden_rollbacks import check_receipt, restart_without_node1
+from tests.faults.test_lost_majority import restore_old_checkpoints
+from tests.support.cluster import MANUAL_ROUND_SECONDS, print_node_logs, run_cli, wait_until
+from tests.support.faults import disks
+from tests.support.faults.cluster import FaultCluster
+from tests.support.faults.etcd import open_etcd_client
+from tests.support.operations import (
+    call_until_answered,
+    run_round,
+    send_uploads,
+)
+from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.released import create_released_environment
+
+
+@pytest.fixture
+async def cluster(tmp_path, seed):
+    """The three aggregators run this version. worker1 has only run 0.3.1, and is stopped."""
+    directory, environment = tmp_path / "cluster", create_released_environment("0.3.1")
+    nodes = plan_cluster([None] * 3, [None]).nodes
+    hosts = [f"--host={node.host}:{node.port}" for node in nodes[:3]]
+    options = f"--worker={nodes[3].host}:{nodes[3].port}", "--round-interval", MANUAL_ROUND_SECONDS
+    run_cli("cluster", "init", directory, *hosts, *options, env=environment)
+    local = LocalCluster(directory)
+    try:
+        for name in local.node_names:
+            local.start_node(name, environment)
+        local.wait_until_ready()
+        await wait_until(lambda: "registered this" in local.get_log_path("worker1").read_text())
+        local.stop()
+        async with AdminClient(local.cluster, retry_seconds=60) as admin:
+            cluster = FaultCluster(local, admin, None, seed)
+            cluster.start_nodes(*cluster.names)
+            await cluster.wait_until_ready(*cluster.names)
+            assert (await admin.get_versions()).current.feature_level == 4
+            yield cluster
+    finally:
+        local.stop()
+        print_node_logs(local)
+        delete_wal_files(tmp_path)
+
+
+async def test_status_names_the_worker_that_blocks_the_upgrade_and_the_remedy(cluster):
+    option = "--cluster", cluster.local.directory
+    output = run_cli("status", *option).stdout
+    assert "The upgrade is unfinished: the cluster has feature level 4" in output
+    assert "Waiting for worker1: start it, or run `protoblend nodes remove`." in output
+    run_cli("nodes", "remove", "worker1", *option)
+
+    async def is_upgraded():
+        return (await cluster.admin.get_versions()).current.feature_level == FEATURE_LEVEL
+
+    await wait_until(is_upgraded)
+    assert "upgrade" not in run_cli("status", *option).stdout
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="level_4_recover_lacks_compacted_commits: etcd serves no compacted revision",
+)
+async def test_commits_that_etcd_has_compacted_on_a_full_disk_are_kept(cluster, tmp_path):
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "shop"])
+    await cluster.kill_nodes("node3")
+    await cluster.wait_until_ready("node1", "node2")
+    copy = await cluster.copy_data_directory("node1")
+    checkpoint_index = max(int(path.stem) for path in copy.glob("segments/*.checkpoint"))
+    async with open_etcd_client(cluster, "node1") as etcd:
+
+        async def run_round_and_detect_compaction():
+            await asyncio.to_thread(run_round, config, tokens)
+            try:
+                await etcd.call("kv/range", {"key": b"x", "revision": checkpoint_index + 1}, dict)
+            except CompactedError:
+                return True
+            return False
+
+        await wait_until(run_round_and_detect_compaction, interval_seconds=0.5)
+    receipts = await asyncio.to_thread(send_uploads, config, tokens)
+    await cluster.admin.change_sites(["shop"], "revoke")
+    # etcd writes its database only twice a second.
+    await asyncio.sleep(2)
+    await cluster.kill_nodes("node1", "node2")
+    restore_old_checkpoints(cluster.get_data_directory("node1"), copy)
+    for name in ("node2", "node3"):
+        shutil.rmtree(cluster.get_data_directory(name))
+
+    def run_recover(directory, *options, environment=None):
+        """Return the output, and the statuses of the last receipt of `bus` and of `shop`."""
+        options = "--cluster", config.directory, "--trust-survivor-tokens", "--nodes=1", *options
+        try:
+            output = run_cli("recover", directory, *options, env=environment).stdout
+            path = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
+            return output, [
+                call_until_answered(
+                    load_cluster(directory), tokens[item["site_id"]], "GET", path.format(**item)
+                )[0]
+                for item in receipts
+            ]
+        finally:
+            if directory.exists():
+                LocalCluster(directory).stop()
+
+    output, statuses = run_recover(tmp_path / "incomplete")
+    if statuses != [200, 401]:
+        assert "etcd has compacted log index" in output
+        assert "`protoblend recover` of release 0.3.1" in output
+        environment = create_released_environment("0.3.1")
+        assert run_recover(tmp_path / "complete", environment=environment)[1] == [200, 401]
+    with check_promise():
+        assert statuses == [200, 401]
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="level_4_log_damage_loses_upload: only the commit record detects a lost etcd entry",
+)
+async def test_upload_survives_damage_to_the_last_second_of_one_write_ahead_log(cluster):
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await cluster.kill_nodes("node3")
+    await cluster.wait_until_ready("node1", "node2")
+    # After this commit, the damage erases no election.
+    await asyncio.to_thread(send_uploads, config, tokens)
+    await asyncio.sleep(2)
+    copy = await cluster.copy_data_directory("node2")
+    (receipt,) = await asyncio.to_thread(send_uploads, config, tokens, 2)
+    await cluster.kill_nodes("node1", "node2")
+    disks.roll_back_etcd(cluster.get_data_directory("node2"), copy)
+    await restart_without_node1(cluster)
+    check_receipt(config, tokens["bus"], receipt, "node2")
