@@ -61,3 +61,48 @@ uploads now occur only in the first round, and those of blends count only in the
 With a node paused, the receipt p99 of 20,000 sites was 5.6 s, and 1,412 attempts found all four of a site's
 connections busy. A site avoided a node only after a 30 s timeout, and kept choosing its idle connection
 to the paused one. It now also avoids a node that has lost a hedged race, until that node responds.
+The next run had 2.3 s and 32 such attempts. Both shared a busy machine.
+
+## Version 0.3.1 under this driver
+
+Each figure is **one run** of a183d6f6 on an otherwise idle 32-core AMD EPYC virtual machine: three
+nodes of 4 cores, 20 cores for the driver, X25519, and a limit of 20,000 descriptors. No run had a violation.
+
+```sh
+python -m benchmarks.fleet_load --node-python OLD/.venv/bin/python --cores-per-node 4 ARGUMENTS
+```
+
+| | `--sites 400000 --rounds 1` | `--sites 100000 --interval 150 --rounds 1 --fault pause` |
+|---|---|---|
+| Close to blend: p50, p99, maximum | 19.6 s, 33.4 s, 34.0 s | 9.8 s, 15.0 s, 15.5 s |
+| The same for the 20 SDK sites, p99 | 40.7 s | 12.8 s |
+| Receipt p99; sites that missed the round | 0.59 s; 0 | 0.23 s; 0 |
+| Nodes' CPU for each site and round | 13.8 ms | 12.5 ms |
+| Of that: front ends, state processes, etcd | 8.0, 4.2, 1.5 ms | 5.5, 4.8, 2.2 ms |
+| A node's front ends; its peak memory | 24; 9.2 GiB | 6; 2.9 GiB |
+| Connections at the peak; handshakes | 815,418; 949,946 | 216,111; 249,806 |
+| The driver's processes, CPU time and memory | 81, 2,672 s, 22.7 GiB | 21, 522 s, 6.0 GiB |
+| The driver's lag: p99, maximum | 3 ms, 62 ms | 3 ms, 12 ms |
+
+These are first rounds: every site's first upload is new, and the CPU time includes 2.4 handshakes for each
+site. A site of the larger fleet also sent 11 GET requests, most of them the polls that rule 7 repeats
+every 40 s. `--connections-per-site 1` and `--poll-seconds 900` model a lighter client.
+
+| `--sites 20000 --interval 30` with | Receipts a second | Receipt p50 | Never acknowledged | Responses `overloaded` |
+|---|---|---|---|---|
+| `--mode new --rate 8000` | 5,517 | 1.26 s | 2,807 of 96,000 | 146,265 |
+| `--mode unchanged --rate 5000` | 3,193 | 1.49 s | 5,224 of 60,000 | 122,397 |
+
+Both rates overload the nodes, which then also pay for each retry, so a lower offered rate may give
+more receipts. Over 1% of the uploads were still refused when the round closed, so the p99 is infinite.
+The driver's lag stayed below 30 ms.
+
+## Not reached
+
+- No run had more than 400,000 sites, and that size ran only its first round, without a fault.
+- A pause ran with at most 100,000 sites. A kill, a restart and a reconnection ran with 8,000, on a
+  busy machine, which shows only that they work. So did every later round, with at most 20,000.
+- No run offered more than 8,000 uploads a second.
+- The driver may limit a restart of 400,000 sites. In small runs on a busy Intel Xeon, its whole CPU time was
+  about 1.5 ms for each handshake. That allows 13,000 a second on 20 cores, which is about what 12 cores
+  of nodes accept. Read the lag that is printed beside each round before trusting such a figure.
