@@ -77,6 +77,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 | Entry | Subject | Superseded |
 |---|---|---|
 | [costs-of-0.4.0-fixes](costs-of-0.4.0-fixes.md) | What the fixes of 0.4.0 cost in speed | |
+| [load-driver](load-driver.md) | A driver that holds 800,000 TLS connections on one machine, and version 0.3.1 under it | |
 | [scheduling](scheduling.md) | Which node computes which blend | |
 | [sharded-inputs](sharded-inputs.md) | A node holds only the reference set and its shards | |
 | [large-rounds](large-rounds.md) | The state process with 100,000 sites and more | In part, by [sharded-inputs](sharded-inputs.md) and [recovery](recovery.md) |
@@ -161,6 +162,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 | [document-audit](document-audit.md) | Where the documents promised less than the brief, or contradicted each other | |
 | [promise-audit-0.3](promise-audit-0.3.md) | The promises of 0.3.0 on separate machines, and the sharded fault matrix | |
 | [promise-audit-0.3.1](promise-audit-0.3.1.md) | The promises of 0.3.1 under recorded loads, and its last runs | |
+| [promise-audit-0.4.0](promise-audit-0.4.0.md) | The promises of 0.4.0 under recorded loads and a rolling upgrade | |
 | [compatibility-tests](compatibility-tests.md) | Testing against released versions | |
 | [audit](audit.md) | The node and the SDK against their libraries | |
 | [input-audit](input-audit.md) | Inputs, dependencies and layout | |
