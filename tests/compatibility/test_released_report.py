@@ -28,6 +28,8 @@ def read_totals(directory):
     report = run_cli_json("report", "--cluster", directory)
     for group in [report["fleet"], *report["cohorts"]]:
         del group["history"], group["site_count"]
+    # Version 0.2.0 has one more word here. Its shares left out absent sites, and none is absent.
+    report["summary"] = [text.replace("participating sites", "sites") for text in report["summary"]]
     return report
 
 
