@@ -158,7 +158,9 @@ class Role(abc.ABC):
         snapshot = read_restore_snapshot(self._bundle.data_directory)
         state = create_initial_state(config.initial_settings, membership, now, snapshot)
         key = SegmentKey("checkpoint", 0)
-        digest = await self._replicator.write_payload(key, iterate_state_chunks(state), state)
+        digest = await self._replicator.write_payload(
+            key, iterate_state_chunks(state), state.membership
+        )
         await log.set_checkpoint(Checkpoint(0, digest))
 
 

@@ -28,8 +28,9 @@ async def write_compressed_payload(
     base: DeltaBase | None,
 ) -> tuple[bytes, DeltaBase | None]:
     """Return the digest of the root record, and `base` if the payload was stored as its delta."""
+    membership = state.membership
     if state.feature_level < _COMPRESSION_FEATURE_LEVEL:
-        return await replicator.write_payload(key, chunks, state), None
+        return await replicator.write_payload(key, chunks, membership), None
     payload = await _join_chunks(chunks)
     whole = await asyncio.to_thread(compress_whole, payload)
     is_large = len(whole) >= _MIN_WHOLE_SIZE_BYTES
@@ -41,10 +42,11 @@ async def write_compressed_payload(
             # The digests differ if feature level 1 stored a large base as one record.
             if (
                 copy_key in list_retained_segments(state)
-                or await replicator.write_payload(copy_key, [stored_base], state) == base.digest
+                or await replicator.write_payload(copy_key, [stored_base], membership)
+                == base.digest
             ):
-                return await replicator.write_payload(key, [delta], state), base
-    return await replicator.write_payload(key, [whole], state), None
+                return await replicator.write_payload(key, [delta], membership), base
+    return await replicator.write_payload(key, [whole], membership), None
 
 
 async def write_local_payload(replica: Replica, key: SegmentKey, chunks: Iterable[bytes]) -> None:

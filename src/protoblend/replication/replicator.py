@@ -9,7 +9,6 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
 
-from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
@@ -127,10 +126,9 @@ class Replicator:
         return unconfirmed
 
     async def write_payload(
-        self, key: SegmentKey, chunks: Iterable[bytes], state: ClusterState
+        self, key: SegmentKey, chunks: Iterable[bytes], membership: Membership
     ) -> bytes:
-        """Write a manifest or checkpoint to a quorum of `state`, and return its root's digest."""
-        membership = state.membership
+        """Write a manifest or checkpoint to a quorum, and return its root's digest."""
         splitter = PayloadSplitter()
         for chunk in chunks:
             for records in splitter.add_chunk(chunk):
