@@ -183,7 +183,8 @@ class HttpClient:
                     _, connection = await loop.create_connection(
                         _Connection,
                         # On a timeout, aiofastnet closes a socket that it has created, while the
-                        # transport still uses it. See journal/bug-node-ends-without-message.md.
+                        # transport still uses it.
+                        # See journal/bug-node-ends-without-message.md.
                         sock=await _connect_socket(address, endpoint.port),
                         ssl=self._context,
                         server_hostname=endpoint.server_name.rstrip("."),
