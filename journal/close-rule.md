@@ -79,11 +79,19 @@ now counts only after 10 s in which it alone would have completed the majority. 
 read the log closes that much later. Judging such a node by its wall clock was rejected, because a slow one would block
 the close without a bound.
 
-Two more early closes were seen on real nodes, and remain:
+One more early close was seen on real nodes, and remains:
 
 - **The limit needs only a majority to reboot.** Two of three nodes lost their timers in a full restart with a step, and
   closed the round 2 s early, as soon as they were up. While the third is down, the two histories above apply to them.
   They do not wait for a third that is still starting, although they could.
-- **A fast clock beside a dead node shortens the next round.** With one clock at 1.6 times its rate, a round of 20 s opened with 9 s
-  left. By the code, `closed_at` extrapolates the dead node's clock at the observer's rate, and the next duration
-  counts from there. Two nodes of three are faulty here, so no promise covers it.
+
+## A later bug: a dead node doubled one fast clock
+
+With one clock at 1.6 times its rate and another node dead, a round of 20 s opened with 9 s left. In simulation, rounds of
+600 s closed at 600, 846, 1,299 and 1,627 s. `closed_at` extrapolated the dead node's clock at the observer's rate, so the
+fast clock was a majority by itself. Heartbeats now carry each node's extrapolations, and the earliest counts. Using only
+live clocks was rejected, because the loss of a node would then move the cluster's time to a clock that is an hour slow.
+
+One close on real nodes came about 4 s late, after a backward step while nodes were starting. The simulation gives that
+delay if no node has set a timer in the round's first 4 s: a timer is capped at one duration from when it is set, and after
+the step no clock shows the round's age. A test asserts that bound.

@@ -72,5 +72,8 @@ An independent test sent a token past that list in two ways:
 - **A removed node's certificate.** No installation ever replaced it. `secrets rotate nodes` now reads it from the node's bundle. The
   rotation inside `nodes remove` does not, because the machine that replaces a failed one may get the same certificate.
 
+The list was first kept only in the rotating directory. Another copy then installed the withdrawn key again, and its next rotation
+wrote a `trusted.pem` without the list. Nodes now record the replaced keys in the commit log, and rotations the withdrawn ones.
+
 **Tests.** `tests/unit/admin/provisioning/test_cutoff_time.py`, and in `tests/cluster/`, `test_fast_clock.py`,
 `test_rotation_during_move.py` and `test_outdated_keys.py`, which runs a site of 0.3.1.

@@ -24,6 +24,7 @@ from protoblend.config.cluster import load_cluster
 from protoblend.config.node import load_node_bundle
 from protoblend.protocol.errors import ProblemError
 from tests.cluster.test_dashboard import wait_until_listening
+from tests.cluster.test_directory_copies import copy_directory
 from tests.support.certificates import is_token_sent, write_server_pair
 from tests.support.cluster import create_own_certificate, run_cli
 from tests.support.mock_cluster import SITE_ID, TOKEN, MockCluster
@@ -127,6 +128,32 @@ async def test_site_sends_no_token_to_a_replaced_key_of_the_operators_ca(start_c
     write_certificates(old / "server.pem", [other_certificate])
     assert not await is_token_sent(old, local.directory / "trusted.pem")
     assert "sites refuse" in install_pair(old, expected_status=1).stderr
+
+
+@pytest.mark.parametrize("rotating_name", ["installer", "other"])
+async def test_every_copy_of_the_directory_knows_the_withdrawn_keys(
+    start_cluster, tmp_path, rotating_name
+):
+    machines = start_cluster(1)
+    ca_path = create_own_certificate(tmp_path / "own", "127.0.0.1")[2]
+    old, new = (write_server_pair(tmp_path / name, load_authority(ca_path.parent)) for name in "ab")
+    installer, other, late = (tmp_path / name for name in ("installer", "other", "late"))
+
+    def install_pair(directory, cluster_directory, **options):
+        files = "--certificate", directory / "server.pem", "--key", directory / "server.key"
+        command = "certificates", "install", *files, "--ca", ca_path
+        return run_cli(*command, "--cluster", cluster_directory, **options)
+
+    install_pair(old, copy_directory(machines, installer).directory)
+    for directory in (other, late):
+        shutil.copytree(installer, directory)
+    install_pair(new, installer)
+    run_cli("secrets", "rotate", "nodes", "--cluster", tmp_path / rotating_name)
+    assert not await is_token_sent(old, tmp_path / rotating_name / "trusted.pem")
+    assert "sites refuse" in install_pair(old, late, expected_status=1).stderr
+    run_cli("secrets", "rotate", "nodes", "--cluster", late)
+    assert not await is_token_sent(old, late / "trusted.pem")
+    assert await is_token_sent(new, late / "trusted.pem")
 
 
 async def test_a_rotation_withdraws_the_own_key_of_a_removed_node(start_cluster, tmp_path):

@@ -31,7 +31,7 @@ def write_server_pair(directory, authority):
 
 def install_files(cluster, chain_path, key_path, ca_path):
     """Do what `certificates install --files-only` does, without a request to any node."""
-    pair = installation.load_valid_pair(cluster, cluster.nodes, chain_path, key_path, ca_path)
+    pair = installation.load_valid_pair(cluster.nodes, chain_path, key_path, ca_path)
     cluster = installation.trust_authorities(cluster, ca_path)
     for node in cluster.nodes:
         installation.write_server_pair(cluster, node, pair)

@@ -332,13 +332,16 @@ class RecordKeyDisclosure(_RegistryCommand, frozen=True, tag="disclosure/1"):
 
 
 class RecordKeys(AdminCommand, frozen=True, tag="keys/1"):
-    """A step of a rotation of the node keys."""
+    """A step of a rotation of the node keys, or the installation of a server certificate."""
 
     feature_level: ClassVar[int] = FEATURE_LEVEL_0_4_0
     # Reserves the start time of the rotation's certificates, which must exceed the recorded one.
     start_time: int | None = None
     # The removed nodes that got no keys in a rotation that has reached its last pass.
     refused_node_names: list[str] = []
+    # Added to those of `KeyRecord`.
+    replaced_fingerprints: list[str] = []
+    withdrawn_fingerprints: list[str] = []
 
 
 # Deduplicated by `request_id`.

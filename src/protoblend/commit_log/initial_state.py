@@ -1,12 +1,11 @@
 """The state that a new or restored cluster starts from."""
 
 from protoblend.commit_log.commands import FEATURE_LEVEL, NEWEST_VERSIONS
-from protoblend.commit_log.key_record import KeyRecord
 from protoblend.commit_log.latest_uploads import LatestUploads
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.state import MIN_RESTORE_ROUND_GAP, ClusterState
 from protoblend.commit_log.voters import Membership
-from protoblend.protocol.admin import KeyEpoch, Versions
+from protoblend.protocol.admin import Versions
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, RoundRecord, RoundSettings
 
 
@@ -66,8 +65,7 @@ def create_initial_state(
         state.checkpoint_digests, state.checkpoint_bases = {}, {}
         state.retention_pins, state.log_digest = {}, b""
         state.raise_versions(NEWEST_VERSIONS)
-        # The old cluster may also have issued certificates since the snapshot.
-        state.key_record = KeyRecord(KeyEpoch(unrecorded_until=now))
+        state.key_record = state.key_record.create_restored_record(now)
         # The restore that reserves a round also checks for later withdrawals. After a lower first
         # round, a withdrawal could not tell that the cluster was restored.
         is_valid = _has_reserved_round(snapshot) and snapshot.first_valid_round < snapshot.round

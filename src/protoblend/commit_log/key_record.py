@@ -23,6 +23,10 @@ class KeyRecord(msgspec.Struct, frozen=True):
     epoch: KeyEpoch = KeyEpoch()
     # The removed nodes whose keys a rotation has replaced.
     refused_node_names: tuple[str, ...] = ()
+    # SHA-256 of the server certificates and keys that an installation has replaced on some node.
+    replaced_fingerprints: tuple[str, ...] = ()
+    # Those that a rotation has withdrawn for good.
+    withdrawn_fingerprints: tuple[str, ...] = ()
 
     def apply(self, command: RecordKeys) -> "KeyRecord | Refusal":
         epoch = self.epoch
@@ -30,8 +34,16 @@ class KeyRecord(msgspec.Struct, frozen=True):
             if command.start_time <= epoch.start_time:
                 return _CONCURRENT_ROTATION
             epoch = KeyEpoch(command.start_time)
-        names = tuple(sorted({*self.refused_node_names, *command.refused_node_names}))
-        return replace(self, epoch=epoch, refused_node_names=names)
+        return KeyRecord(
+            epoch,
+            tuple(sorted({*self.refused_node_names, *command.refused_node_names})),
+            tuple(sorted({*self.replaced_fingerprints, *command.replaced_fingerprints})),
+            tuple(sorted({*self.withdrawn_fingerprints, *command.withdrawn_fingerprints})),
+        )
+
+    def create_restored_record(self, now: float) -> "KeyRecord":
+        """The old cluster may have issued certificates between the snapshot and `now`."""
+        return replace(self, epoch=KeyEpoch(unrecorded_until=now), refused_node_names=())
 
 
 def format_exclusions(removed_names: Iterable[str]) -> str:

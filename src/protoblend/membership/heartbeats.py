@@ -51,6 +51,8 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     # An aggregator's flush time, and the members that it finds slow. See `slow_members.py`.
     flush_seconds: float = 0.0
     slow_names: list[str] = []
+    # By name, the Unix time of each silent node, extrapolated at the rate of this node's clock.
+    silent_clocks: dict[str, float] = {}
 
 
 class RoundCountdown(NamedTuple):
@@ -75,6 +77,10 @@ class RemoteNode:
     @property
     def is_live(self) -> bool:
         return time.monotonic() - self.response_time < LIVENESS_TIMEOUT_SECONDS
+
+    def extrapolate_time(self, unix_time: float) -> float:
+        """Advance `unix_time`, which was read from the last heartbeat, to the present."""
+        return unix_time + time.monotonic() - self.response_time
 
     def get_live_heartbeat(self) -> Heartbeat | None:
         return self.heartbeat if self.is_live else None
@@ -123,6 +129,11 @@ class FailureDetector:
         heartbeat.live_nodes = self.list_live_nodes()
         heartbeat.flush_seconds, heartbeat.slow_names = self.flush_seconds, [*self.own_slow_names]
         heartbeat.round_countdown = self._get_own_countdown(time.monotonic())
+        heartbeat.silent_clocks = {
+            name: node.extrapolate_time(node.heartbeat.unix_time)
+            for name, node in self.nodes.items()
+            if node.heartbeat is not None and not node.is_live
+        }
         return heartbeat
 
     def list_live_nodes(self) -> list[NodeAddress]:
@@ -190,8 +201,9 @@ class FailureDetector:
     def get_cluster_time(self, *, is_upper_bound: bool = False) -> float:
         """Return the latest Unix time that a majority of aggregators' clocks have passed.
 
-        An unresponsive node's clock is extrapolated, so its loss does not move the result. A clock
-        that was never heard is left out, or with `is_upper_bound` counts as the latest.
+        An unresponsive node's clock is extrapolated, so its loss does not move the result. The
+        earliest of the live aggregators' extrapolations counts, so a fast clock counts only once.
+        A clock that was never heard is left out, or with `is_upper_bound` counts as the latest.
         """
         aggregators = self._list_aggregators()
         clocks = []
@@ -200,7 +212,13 @@ class FailureDetector:
             if address.name == self._own_address.name:
                 clocks.append(time.time())
             elif node is not None and node.heartbeat is not None:
-                clocks.append(node.heartbeat.unix_time + time.monotonic() - node.response_time)
+                estimates = [
+                    other.extrapolate_time(heartbeat.silent_clocks[address.name])
+                    for other in self.nodes.values()
+                    if (heartbeat := other.get_live_heartbeat()) and other.address in aggregators
+                    if address.name in heartbeat.silent_clocks and not node.is_live
+                ]
+                clocks.append(min([node.extrapolate_time(node.heartbeat.unix_time), *estimates]))
             elif is_upper_bound:
                 clocks.append(math.inf)
         latest_clocks = sorted(clocks, reverse=True)[: get_majority_size(len(aggregators))]

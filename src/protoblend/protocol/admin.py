@@ -220,6 +220,14 @@ class KeyEpoch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     unrecorded_until: float = 0
 
 
+class KeyReservation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What a rotation records before it issues a certificate."""
+
+    start_time: Annotated[int, msgspec.Meta(ge=0, le=2**37)]
+    # SHA-256 of the certificates and keys of the operator's CA that the rotation withdraws.
+    withdrawn_fingerprints: list[Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]] = []
+
+
 class NodeKeyState(msgspec.Struct):
     name: str
     # The certificate generation that the node requires of other nodes.
@@ -237,6 +245,9 @@ class NodeKeyState(msgspec.Struct):
     server_certificate: str = ""
     # None until the node has read the commit log, and below feature level 5.
     epoch: KeyEpoch | None = None
+    # See `KeyRecord`. Empty while `epoch` is None.
+    replaced_fingerprints: tuple[str, ...] = ()
+    withdrawn_fingerprints: tuple[str, ...] = ()
 
 
 class AuditEntry(msgspec.Struct, frozen=True, gc=False):

@@ -22,7 +22,7 @@ from protoblend.protocol.admin import (
     ChangeRevision,
     ClusterVersions,
     Cohort,
-    KeyEpoch,
+    KeyReservation,
     NewOperator,
     NodeAddress,
     NodeKeys,
@@ -276,9 +276,9 @@ class AdminClient:
         headers = self._create_key_headers(node)
         await self._transport.request("PUT", path, keys, nodes=[node], headers=headers)
 
-    async def reserve_start_time(self, start_time: int) -> None:
+    async def reserve_start_time(self, reservation: KeyReservation) -> None:
         """Record the start time of a rotation's certificates. Refused unless it is the highest."""
-        await self._send_change("PUT", "/v1/admin/secrets/epoch", KeyEpoch(start_time))
+        await self._send_change("PUT", "/v1/admin/secrets/epoch", reservation)
 
     async def change_certificates(self, node: NodeAddress, change: CertificateChange) -> None:
         """Return once every front end of `node` serves the new certificate."""

@@ -39,6 +39,11 @@ class ClusterKeys:
         epochs = (state.epoch for state in self.all_states if state.epoch)
         return max(epochs, key=lambda epoch: epoch.start_time, default=None)
 
+    @property
+    def withdrawn_fingerprints(self) -> set[str]:
+        """Those that the commit log has, whichever directory's rotation withdrew them."""
+        return {item for state in self.all_states for item in state.withdrawn_fingerprints}
+
     def require_answer(self, advice: str = "") -> None:
         """Raise `AdminError` if the directory may be an outdated copy that nothing checks."""
         if not (self.all_states or self.cluster.config.is_local or _is_unstarted(self.cluster)):

@@ -91,8 +91,9 @@ async def install_certificate(
 ) -> Delivery:
     """Make the nodes `names` (default: all) show this certificate to sites and operators."""
     nodes = [client.cluster.get_node(name) for name in names] or client.cluster.nodes
-    pair = installation.load_valid_pair(client.cluster, nodes, chain_path, key_path, ca_path)
+    pair = installation.load_valid_pair(nodes, chain_path, key_path, ca_path)
     keys = await _fetch_keys(client, is_files_only)
+    installation.refuse_withdrawn_chain(keys, chain_path)
     if not _is_sent(keys, is_files_only):
         cluster = installation.trust_authorities(keys.cluster, ca_path)
         paths = [p for node in nodes for p in installation.write_server_pair(cluster, node, pair)]

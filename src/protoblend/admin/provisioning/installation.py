@@ -9,6 +9,7 @@ from cryptography import x509
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.bundles import get_hosts, update_cluster
+from protoblend.admin.provisioning.cluster_keys import ClusterKeys
 from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.key_files import locate_key_files
 from protoblend.admin.provisioning.replacements import (
@@ -28,7 +29,7 @@ TRUSTED_CERTIFICATES_FILE = "trusted.pem"
 
 
 def load_valid_pair(
-    cluster: Cluster, nodes: Sequence[NodeAddress], chain_path: Path, key_path: Path, ca_path: Path
+    nodes: Sequence[NodeAddress], chain_path: Path, key_path: Path, ca_path: Path
 ) -> KeyPair:
     """Raises `AdminError` unless sites that trust `ca_path` would accept it from each node."""
     chain, key = certificates.load_certificates(chain_path), certificates.load_key(key_path)
@@ -37,13 +38,20 @@ def load_valid_pair(
         raise AdminError(f"{key_path} is not the key of the first certificate in {chain_path}")
     for node in nodes:
         verify_handshake(get_hosts(node)[-1], chain_path, key_path, ca_path)
-    for item in certificates.load_certificates(cluster.ca_path):
-        if list_fingerprints(chain[0]) & parse_withdrawal_names(list_dns_names(item)):
-            raise AdminError(
-                f"sites refuse {chain_path}, because a rotation of the node keys followed its "
-                "replacement; install a certificate with a new key"
-            )
     return certificates.encode_key_pair(key, chain)
+
+
+def refuse_withdrawn_chain(keys: ClusterKeys, chain_path: Path) -> None:
+    """Raise `AdminError` if the commit log or the directory's trusted file withdraws the key."""
+    trusted = certificates.load_certificates(keys.cluster.ca_path)
+    withdrawn = keys.withdrawn_fingerprints.union(
+        *(parse_withdrawal_names(list_dns_names(item)) for item in trusted)
+    )
+    if list_fingerprints(certificates.load_certificates(chain_path)[0]) & withdrawn:
+        raise AdminError(
+            f"sites refuse {chain_path}, because a rotation of the node keys followed its "
+            "replacement; install a certificate with a new key"
+        )
 
 
 def trust_authorities(cluster: Cluster, ca_path: Path) -> Cluster:

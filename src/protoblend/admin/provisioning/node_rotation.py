@@ -49,7 +49,7 @@ from protoblend.config.ca_signatures import create_ca_signature
 from protoblend.config.cluster import DEFAULT_FILES
 from protoblend.config.generations import Generations, create_generation
 from protoblend.config.node import NodeBundle
-from protoblend.protocol.admin import NodeAddress, NodeKeys, NodeKeyState
+from protoblend.protocol.admin import KeyReservation, NodeAddress, NodeKeys, NodeKeyState
 from protoblend.protocol.errors import ProblemError
 from protoblend.runtime.files import write_file
 from protoblend.storage.key_pairs import compute_key_id, install_keys
@@ -100,14 +100,14 @@ async def rotate_node_keys(
         )
     authority = authority.prepare_cutoff(cluster_keys.epoch)
     cutoff_times = authority.list_next_cutoffs()
-    withdrawn = await _list_withdrawn_fingerprints(
+    withdrawn = cluster_keys.withdrawn_fingerprints | await _list_withdrawn_fingerprints(
         cluster_keys,
         list(local_bundles.values()),
         client.removed_names if withdraws_removed_keys else [],
     )
     # A later rotation must follow this start time, also if it reaches no node that has it.
     if cluster_keys.epoch is not None:
-        await client.reserve_start_time(authority.start_time)
+        await client.reserve_start_time(KeyReservation(authority.start_time, sorted(withdrawn)))
     record_start_times(cluster.directory, [authority.start_time])
     _sign_for_outdated_nodes(client, authority.start_time)
     new_generation = create_generation()
@@ -230,6 +230,7 @@ async def _list_withdrawn_fingerprints(
 ) -> set[str]:
     """Return the certificates and keys that were replaced or removed, and that nothing serves."""
     replaced = {item.fingerprint for item in read_replacements(keys.cluster.directory)}
+    replaced.update(*(state.replaced_fingerprints for state in keys.all_states))
     if keys.cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate:
         directories = map(keys.cluster.get_bundle_directory, removed_names)
         replaced.update(*map(read_served_fingerprints, directories))

@@ -12,6 +12,7 @@ from protoblend.admin.provisioning.certificates import load_authority
 from protoblend.config.generations import get_start_time
 from protoblend.protocol.admin import KeyEpoch
 from tests.support.certificates import DAY_SECONDS, set_released_clock
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.fixture
@@ -81,3 +82,10 @@ def test_a_future_cutoff_time_of_an_earlier_release_stops_a_rotation(directory):
 def test_a_clock_that_would_issue_an_expired_certificate_is_refused(directory):
     with pytest.raises(AdminError, match="correct the clock"):
         issue_certificate(load_authority(directory, 1.0))
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="renewal_exceeds_825_days")
+def test_a_renewed_certificate_is_valid_for_at_most_825_days(directory):
+    certificate = issue_certificate(load_authority(directory, time.time() + 365 * DAY_SECONDS))
+    with check_promise():
+        assert (certificate.not_valid_after_utc - certificate.not_valid_before_utc).days <= 825

@@ -7,9 +7,10 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from protoblend.commit_log.commands import RecordAudit, RecordKeys
-from protoblend.commit_log.key_record import format_exclusions
+from protoblend.commit_log.key_record import KeyRecord, format_exclusions
 from protoblend.config.generations import get_generations, read_generations
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.config.tls import NodeTls
@@ -24,13 +25,14 @@ from protoblend.node.state.routes import context
 from protoblend.protocol.admin import (
     AuditEntry,
     CertificateChange,
-    KeyEpoch,
+    KeyReservation,
     NewOperator,
     NodeKeys,
     NodeKeyState,
     OperatorSummary,
     OperatorToken,
 )
+from protoblend.protocol.certificates import compute_fingerprints
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.tokens import ADMIN_NAME, create_operator_token
@@ -152,6 +154,7 @@ class AccessRoutes:
     async def get_node_key_state(self, request: web.Request) -> web.Response:
         state = self._follower.current_state if self._follower.failure is None else None
         has_record = state is not None and state.feature_level >= RecordKeys.feature_level
+        record = state.key_record if state and has_record else KeyRecord()
         generations = read_generations(self._bundle)
         read_only_directory = find_read_only_directory(self._bundle)
         key_state = NodeKeyState(
@@ -163,25 +166,30 @@ class AccessRoutes:
             str(read_only_directory) if read_only_directory else None,
             read_certificates(self._bundle, self._bundle.config.files.node_certificate),
             read_certificates(self._bundle, self._bundle.config.files.server_certificate),
-            state.key_record.epoch if state and has_record else None,
+            record.epoch if has_record else None,
+            record.replaced_fingerprints,
+            record.withdrawn_fingerprints,
         )
         return context.create_response(request, key_state)
 
     @Operation(
         "PUT /v1/admin/secrets/epoch",
-        "Reserve a later start time for the certificates of a rotation",
+        "Reserve a later start time for the certificates of a rotation, and record its withdrawals",
         {204: None},
-        request=KeyEpoch,
+        request=KeyReservation,
         query=context.CHANGE_QUERY,
         errors=context.CHANGE_ERRORS,
     )
     async def reserve_start_time(self, request: web.Request) -> web.Response:
-        start_time = (await context.read_message(request, KeyEpoch)).start_time
-        if start_time > time.time():
+        reservation = await context.read_message(request, KeyReservation)
+        if (start_time := reservation.start_time) > time.time():
             detail = f"start_time is {start_time}, which this node's clock has not reached"
             raise ProblemError(ErrorCode.INVALID_PARAMETER, detail)
+        command = RecordKeys(
+            start_time=start_time, withdrawn_fingerprints=reservation.withdrawn_fingerprints
+        )
         await self._issuer.committer.commit_change(
-            request[context.CHANGE], lambda _: (RecordKeys(start_time=start_time), None)
+            request[context.CHANGE], lambda _: (command, None)
         )
         return web.Response(status=204)
 
@@ -202,10 +210,25 @@ class AccessRoutes:
             action = "certificates install" if change.server_key else "certificates renew"
             audit = context.create_audit_entry(request, action, self._bundle.config.node.name)
             with contextlib.suppress(ProblemError):
-                await self._follower.submit(RecordAudit(audit=audit))
+                if (
+                    change.server_key
+                    and self._follower.state.feature_level >= RecordKeys.feature_level
+                ):
+                    replaced = self._list_replaced_fingerprints(change.server_certificate)
+                    await self._follower.submit(
+                        RecordKeys(replaced_fingerprints=replaced, audit=audit)
+                    )
+                else:
+                    await self._follower.submit(RecordAudit(audit=audit))
             await asyncio.to_thread(change_certificates, self._bundle, change)
 
         return await self._change_files(replace_certificates)
+
+    def _list_replaced_fingerprints(self, new_chain: str) -> list[str]:
+        old_chain = read_certificates(self._bundle, self._bundle.config.files.server_certificate)
+        leaves = (x509.load_pem_x509_certificate(text.encode()) for text in (old_chain, new_chain))
+        old, new = (compute_fingerprints(leaf.public_bytes(Encoding.DER)) for leaf in leaves)
+        return sorted(old - new)
 
     @Operation(
         "PUT /v1/admin/secrets/node",

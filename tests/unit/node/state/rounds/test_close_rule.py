@@ -21,7 +21,7 @@ class SimulatedNode:
     def __init__(self, cluster, name):
         self.address = create_address(name)
         self.wall_offset_seconds = self.monotonic_seconds = 0.0
-        self.monotonic_rate = 1.0
+        self.monotonic_rate = self.wall_rate = 1.0
         self.is_running = self.is_reachable = True
         self.saved_timer = None
         self._cluster = cluster
@@ -113,6 +113,7 @@ class SimulatedCluster:
             self.seconds += 1
             for node in self.nodes.values():
                 node.monotonic_seconds += node.monotonic_rate
+                node.wall_offset_seconds += node.wall_rate - 1
         return None
 
     async def run_until_close(self):
@@ -153,6 +154,29 @@ async def test_a_fast_clock_closes_no_round_beside_a_silent_node(create_cluster,
     await cluster.run_until(10)
     setattr(cluster.nodes["a" if fault == "is_reachable" else "c"], fault, False)
     assert await cluster.run_until_close() == pytest.approx(600, abs=1)
+
+
+@pytest.mark.parametrize("rate", [1.08, 1.6])
+@pytest.mark.parametrize("name", "ab")
+async def test_a_fast_clock_beside_a_dead_node_shortens_no_later_round(create_cluster, name, rate):
+    cluster = create_cluster()
+    await cluster.run_until(10)
+    cluster.nodes[name].monotonic_rate = cluster.nodes[name].wall_rate = rate
+    cluster.stop_nodes("c")
+    close_times = [await cluster.run_until_close() for _ in range(4)]
+    assert close_times == pytest.approx([600, 1200, 1800, 2400], abs=4)
+
+
+@pytest.mark.parametrize("step_seconds", [-3, -HOUR_SECONDS])
+async def test_a_backward_step_delays_a_close_only_by_the_time_without_a_timer(
+    create_cluster, step_seconds
+):
+    cluster = create_cluster()
+    cluster.stop_nodes("abc")
+    await cluster.run_until(4)
+    cluster.set_wall_offset("abc", step_seconds)
+    cluster.restart_nodes("abc", is_reboot=False)
+    assert 600 < await cluster.run_until_close() <= 604
 
 
 @pytest.mark.parametrize("is_reboot", [False, True])
