@@ -73,17 +73,33 @@ The first one shows the limit of injected errors: they reach the node's writes, 
 |---|---|
 | A dead worker keeps a cluster at level 4, and only `settings show` said so | `status` names the level, its risk, the node and the remedy |
 | For commits that etcd had compacted, `recover` printed etcd's raw error | It names the log indexes and `recover` of 0.3.1. A test follows that advice, and gets the last receipt |
-| `recover` loses a round that was sealed while the survivor was down, with the receipts that the survivor had confirmed | Open, and also in 0.3.1. The output names the round |
+| `recover` loses a round that was sealed while the survivor was down, with the receipts that the survivor had confirmed | Fixed, as follows. Release 0.3.1 has it too |
 
 In the last one, the restarted node stores a checkpoint, which has only the digest of that round's manifest, before it
 fetches the manifest. `recover` starts at the newest checkpoint. A kill at the first new checkpoint file showed it in
 each of three runs: two at the rise to level 5, and one on 0.3.1. Six runs with a kill at a fixed time did not show it.
 In those, a survivor lacked only the newest receipts, which other nodes had sent.
 
-We tried to rebuild such a round by a replay from an earlier checkpoint, and dropped that. It did not save the round at
-the rise to level 5, probably because etcd had compacted those entries. A node that was down across a compaction has no
-record of the close either. The remaining option, which is untried, is to keep the earlier checkpoint and have `recover`
-prefer it until the manifests are stored.
+A first fix replayed the log from an earlier checkpoint, and failed. The node had already deleted that checkpoint or those
+entries, and one that was down across a compaction has no record of the close at all.
+
+| Option | Verdict |
+|---|---|
+| Store no checkpoint before its manifests | Other nodes write checkpoints to this disk, and a node that waits for a manifest cannot vote |
+| `recover` prefers the earlier checkpoint | It then loses what the survivor confirmed after its restart |
+| **Keep the earlier checkpoint and record, and take only the missing rounds from them** | Chosen |
+
+The repairer declares `archived_index`: the disk has the manifest of every seal up to there. Retention deletes checkpoints
+and record files only below a checkpoint at or before that index. `recover` starts at the newest checkpoint, as before. For
+each round without a manifest, it replays the earlier checkpoints, also through the chains that a base frame has replaced.
+A round whose close the survivor never saw keeps the receipts that it had, as an open round does.
+
+That rule needed one more change. A repair pass ended at the first upload that a full disk refused, so after a restart it
+never reached the older manifests, and checkpoints would have filled the reserve. It now skips only the uploads.
+
+One run of the test of earlier releases read 3 receipts where it expected 2. The test was wrong: it sent its last uploads
+1.4 to 1.6 s after a close, and the checkpoint that follows the seal came 1.2 to 2.0 s after it. A checkpoint between them
+holds the third receipt. The test now waits for that checkpoint, and asserts that it holds none.
 
 ## A diverged member
 

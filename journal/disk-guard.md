@@ -81,5 +81,16 @@ location before each vote, and is damaged if it ends before that name. This take
 It also covers `rsync` without `--delete`. If every node is rolled back in this way, the cluster needs `recover`; replace
 the directories instead.
 
-**Open:** `rsync --delete` removes that name, so it still hides a copy from the last second. A check of the name's birth time would
-notice it, but needs a rule for a copy that lacks the file. A node that saw the newer counter does not help within one count.
+`rsync --delete` removes that name, and so still hid a copy from the last second. The two histories do not have the same
+disk, though: the restore must create the copy's older name again, and that file is new.
+
+| Evidence | Verdict |
+|---|---|
+| A new sentinel for each vote | Two more flushes for each batch |
+| The end file's identity in `progress` | A second thread writes that file, so the two could disagree after a crash |
+| **The end file's inode and birth time in its own name** | Chosen. A rename keeps both, and the cost of a vote is unchanged |
+
+A file that contradicts its name makes the disk a copy, not damaged, so a cluster can still be moved by copying all of its
+disks. So does a record without that file, because a copy of a running node misses it if it is renamed meanwhile. The file is
+created when the guard approves the disk, before the first vote. Without birth times only the inode is compared, and a full
+disk that refuses the rename keeps voting under the old name.

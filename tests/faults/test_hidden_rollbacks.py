@@ -72,6 +72,25 @@ async def test_upload_survives_the_rollback_of_one_device(create_cluster):
     check_receipt(config, tokens["bus"], receipt, "node2")
 
 
+@pytest.mark.fault_matrix
+async def test_upload_survives_a_last_second_copy_that_deletes_newer_files(create_cluster):
+    """Only the record's end file shows what `rsync --delete` has done within one count."""
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await cluster.kill_nodes("node3")
+    copy = await cluster.copy_data_directory("node2")
+    (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
+    await cluster.kill_nodes("node1", "node2")
+    await cluster.damage_disk("node2", "device-rollback", copy)
+    (path,) = cluster.get_data_directory("node2").glob("commit-record/*.end")
+    path.unlink()
+    await asyncio.sleep(0.02)
+    path.touch()
+    await restart_without_node1(cluster)
+    assert cluster.count_log_lines("node2", "the commit record was copied or restored")
+    await asyncio.to_thread(check_receipt, config, tokens["bus"], receipt)
+
+
 @pytest.mark.parametrize("damage", ["tail", "entry", "unapplied-tail"])
 async def test_upload_survives_damage_to_the_end_of_one_write_ahead_log(create_cluster, damage):
     cluster = await create_cluster(has_proxies=True)

@@ -1,6 +1,7 @@
 """What `recover` keeps of a survivor's commit log."""
 
 import asyncio
+import functools
 import os
 import shutil
 
@@ -11,8 +12,11 @@ from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.commands import CommitUploads, UploadReference, encode_command
 from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import load_cluster
 from protoblend.protocol.errors import UnavailableError
+from protoblend.storage.parts import find_newest_checkpoint
+from protoblend.storage.segments import SegmentStore
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
 from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.etcd import open_etcd_client
@@ -23,13 +27,22 @@ from tests.support.operations import (
     run_round,
     send_uploads,
 )
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.released import create_released_environment
+
+RETENTION_INTERVAL_SECONDS = 5
 
 
 def read_survivor(cluster, name, tmp_path):
     config = cluster.local.cluster
     return read_disks(config, [config.get_bundle_directory(name)], tmp_path)
+
+
+def list_checkpointed_rounds(cluster, name):
+    """Return the receipt count of each open or unsealed round of the node's newest checkpoint."""
+    store = SegmentStore(cluster.get_data_directory(name) / "segments", is_read_only=True)
+    state = decode_state(find_newest_checkpoint(store)[1])
+    rounds = {**state.unsealed_rounds, state.round: state.open_round}
+    return {number: receipts.upload_count for number, receipts in rounds.items()}
 
 
 def restore_old_checkpoints(directory, copy):
@@ -130,15 +143,11 @@ async def test_a_node_that_was_down_across_a_compaction_keeps_what_it_then_confi
     assert not disks.log_failures
 
 
-@pytest.mark.fault_matrix
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="recover_lacks_unfetched_manifest: a node stores a checkpoint before its manifests",
-)
+@pytest.mark.parametrize("missed_round_count", [pytest.param(1, marks=pytest.mark.fault_matrix), 4])
 async def test_a_node_that_was_down_during_a_seal_keeps_what_it_had_confirmed(
-    create_cluster, tmp_path
+    create_cluster, tmp_path, missed_round_count
 ):
+    """After 4 rounds, the others have deleted the close, and the record starts again."""
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
     receipts = await asyncio.to_thread(send_uploads, config, tokens)
@@ -146,30 +155,33 @@ async def test_a_node_that_was_down_during_a_seal_keeps_what_it_had_confirmed(
         lambda: read_survivor(cluster, "node3", tmp_path).state.open_round.upload_count
     )
     await cluster.kill_nodes("node3")
-    close_request = config, config.admin_token, "POST", "/v1/admin/rounds/1/close"
-    assert (await asyncio.to_thread(call_until_answered, *close_request))[0] == 200
+    await asyncio.to_thread(send_uploads, config, tokens, 2)
 
-    def has_sealed_checkpoint(name):
+    def has_sealed_checkpoint(name, round_number):
         state = read_survivor(cluster, name, tmp_path).state
-        return state.round == 2 and not state.unsealed_rounds
+        return state.round == round_number + 1 and not state.unsealed_rounds
 
-    await wait_until(lambda: has_sealed_checkpoint("node1"))
-    cluster.start_nodes("node3")
-    await wait_until(lambda: has_sealed_checkpoint("node3"))
-    await cluster.kill_nodes(*cluster.names)
-    # As if node3 had been killed between the repair of the checkpoint and that of the manifest.
-    (cluster.get_data_directory("node3") / "segments/1.manifest").unlink(missing_ok=True)
+    for number in range(1, missed_round_count + 1):
+        request = config, config.admin_token, "POST", f"/v1/admin/rounds/{number}/close"
+        assert (await asyncio.to_thread(call_until_answered, *request))[0] == 200
+        await wait_until(functools.partial(has_sealed_checkpoint, "node1", number))
+    # No reachable node supplies the manifest, but node3 stores checkpoints and applies retention.
+    await cluster.kill_nodes("node1", "node2")
+    for name in ("node1", "node2"):
+        (cluster.get_data_directory(name) / "segments/1.manifest").unlink()
+    cluster.start_nodes("node1", "node3")
+    await cluster.wait_until_ready("node1", "node3")
+    receipts += await asyncio.to_thread(send_uploads, config, tokens)
+    await wait_until(lambda: has_sealed_checkpoint("node3", missed_round_count))
+    await asyncio.sleep(RETENTION_INTERVAL_SECONDS + 1)
+    await cluster.kill_nodes("node1", "node3")
+    assert not (cluster.get_data_directory("node3") / "segments/1.manifest").exists()
     directory = tmp_path / "recovered"
     options = "--cluster", config.directory, "--from", config.get_bundle_directory("node3")
     try:
         output = run_cli("recover", directory, *options, "--trust-survivor-tokens").stdout
-        with check_promise():
-            await asyncio.to_thread(
-                assert_receipts_exist, load_cluster(directory), tokens, receipts
-            )
-    except BrokenPromiseError:
-        assert "Missing or damaged records of 1 round: 1." in output
-        raise
+        await asyncio.to_thread(assert_receipts_exist, load_cluster(directory), tokens, receipts)
+        assert missed_round_count == 1 or "keeps the first 1 of its 2 receipts" in output
     finally:
         if directory.exists():
             LocalCluster(directory).stop()
@@ -208,6 +220,8 @@ async def test_a_killed_node_of_an_earlier_release_keeps_its_last_receipt(tmp_pa
         tokens = await asyncio.to_thread(run_cli_json, *command, env=environment)
         await cluster.kill_nodes("node3")
         await asyncio.to_thread(run_round, config, tokens)
+        # The checkpoint that follows the seal must not hold the receipts below.
+        await wait_until(lambda: list_checkpointed_rounds(cluster, "node1") == {2: 0})
         (_, receipt) = await asyncio.to_thread(send_uploads, config, tokens)
         path, digest = "etcd/member/snap/db", bytes.fromhex(receipt["digest"])
         await wait_until(
@@ -228,7 +242,13 @@ async def test_a_killed_node_of_an_earlier_release_keeps_its_last_receipt(tmp_pa
     shutil.rmtree(cluster.get_data_directory("node1") / "etcd/member/wal")
     disks = read_survivor(cluster, "node1", tmp_path)
     assert "write-ahead log is missing" in disks.log_failures[0]
+    print(
+        "DEBUG",
+        disks.checkpoint_index,
+        decode_state(find_newest_checkpoint(disks.stores[0])[1]).open_round.upload_count,
+    )
     assert disks.state.open_round.upload_count == 2
+    assert list_checkpointed_rounds(cluster, "node1") == {2: 0}
 
 
 async def test_disks_that_are_emptied_in_use_name_the_recovery(create_cluster, tmp_path):

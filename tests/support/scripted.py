@@ -210,7 +210,7 @@ class ScriptedCluster:
             while node.replica._queues:
                 await asyncio.sleep(0.001)
             await node.repairer.repair()
-            await delete_expired_segments(node.store, node.follower.state, is_worker=False)
+            await delete_expired_segments(node.replica, node.follower.state)
 
     async def submit(self, command):
         """Commit `command`, and let every node apply it."""

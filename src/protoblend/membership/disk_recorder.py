@@ -116,6 +116,8 @@ class DiskStateRecorder:
                     self._writer.close_files()
                 elif damage := await self._writer.open_files(self.disk.record.record_location):
                     status, reason = "lost", damage
+                elif status == "intact" and self._writer.is_copy:
+                    status, reason = "copied", "the commit record was copied or restored"
             except Exception:
                 self._writer.stop_voting()
                 raise
@@ -161,6 +163,7 @@ class DiskStateRecorder:
             # The guard's approval is void if the directory was found replaced meanwhile.
             if self.status is None:
                 return
+            await self._writer.adopt_files()
             await asyncio.to_thread(
                 self.disk.advance, self._merge_heartbeats(), renew_sentinels=True
             )

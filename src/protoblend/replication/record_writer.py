@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -34,6 +35,8 @@ class RecordWriter:
         assert follower.record_log is not None
         # Why the last write failed, or None if it succeeded.
         self.failure: str | None = None
+        # Whether the files were a copy when they were opened, until `adopt_files`.
+        self.is_copy = False
         # Whether the files continue the record in memory.
         self._is_open = False
         # Whether the files have changed since they were written, so the chain must replace them.
@@ -64,7 +67,8 @@ class RecordWriter:
         async with self._lock:
             stored = await self._run(self._files.load, min_location)
             if stored.damage is None:
-                self._record.replace_chain(*stored[:-1])
+                self._record.replace_chain(*stored[:4])
+                self.is_copy = stored.is_copy
                 self._stored_published_index, self._is_open = stored.published_index, True
             return stored.damage
 
@@ -74,6 +78,13 @@ class RecordWriter:
         async with self._lock:
             await self._run(self._files.delete_files)
             self._record.durable_index, self._is_open = -1, True
+
+    async def adopt_files(self) -> None:
+        """Record that the disk guard has approved the open files, even if they are a copy."""
+        async with self._lock:
+            if self._is_open:
+                await self._run(self._files.renew_end_file)
+                self.is_copy = False
 
     def close_files(self) -> None:
         self._record.disk_id, self._is_open, self._is_damaged = None, False, False
@@ -137,11 +148,12 @@ class RecordWriter:
             self._signal.notify()
 
     async def _delete_expired_files(self) -> None:
-        """Other nodes may need what is in memory, and `recover` what follows this checkpoint."""
+        """Other nodes may need what is in memory, and `recover` what follows a checkpoint."""
         base_index = self._record.chain.base_index
         expired_number = await self._run(self._files.find_expired_number, base_index)
         if self.disk_id and expired_number:
-            last_index = min(await self._find_checkpoint_index(), base_index)
+            checkpoint_index = await self._find_checkpoint_index(self._replica.archived_index)
+            last_index = min(checkpoint_index, base_index)
             async with self._lock:
                 if self.disk_id:
                     await self._run(self._files.delete_expired_files, last_index)
@@ -162,8 +174,9 @@ class RecordWriter:
         await write_local_payload(self._replica, SegmentKey("checkpoint", index), chunks)
         return index
 
-    async def _find_checkpoint_index(self) -> int:
-        found = await self._replica.run_read(lambda: find_fallback_checkpoint(self._replica.store))
+    async def _find_checkpoint_index(self, max_index: float = math.inf) -> int:
+        store = self._replica.store
+        found = await self._replica.run_read(lambda: find_fallback_checkpoint(store, max_index))
         return found.log_index if found else 0
 
     async def _run(

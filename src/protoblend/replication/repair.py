@@ -100,7 +100,7 @@ class Repairer:
         async with self._lock:
             state = await self._follower.synchronize()
             receipts, open_key = state.open_round, get_upload_segment(state.round)
-            self._root_digests = list_retained_segments(state)
+            self._root_digests, index = list_retained_segments(state), self._follower.applied_index
             keys = [open_key, *self._root_digests]
             if include_open_round and self._backfill_epoch != state.membership.epoch:
                 self._backfill_epoch, self._unscanned_keys = state.membership.epoch, set(keys)
@@ -118,11 +118,16 @@ class Repairer:
                 self._replica.unrepaired_keys.update(due_keys)
                 self._replica.is_inspected = True
             scrub_keys = self._verified.keys() - due_keys
-            await self._repair_segments(
-                itertools.chain(due_keys, self._iterate_scrubs(scrub_keys)),
-                receipts,
-                include_open_round,
-            )
+            try:
+                await self._repair_segments(
+                    itertools.chain(due_keys, self._iterate_scrubs(scrub_keys)),
+                    receipts,
+                    include_open_round,
+                )
+            finally:
+                absent_keys = self._root_digests.keys() - self._verified.keys() - self.lost_segments
+                if not any(key.kind == "manifest" for key in absent_keys):
+                    self._replica.archived_index = index
 
     def _iterate_scrubs(self, keys: set[SegmentKey]) -> Iterator[SegmentKey]:
         """Yield the most overdue of `keys` for one pass."""
@@ -162,7 +167,11 @@ class Repairer:
         failures: list[ProblemError] = []
 
         async def repair_next_groups() -> None:
+            is_full = False
             for key in itertools.chain.from_iterable(groups):
+                # Manifests and checkpoints may use the disk's reserve.
+                if is_full and key.kind == "uploads":
+                    continue
                 try:
                     if key == get_upload_segment(open_receipts.record.round):
                         await self._repair_open_round(key, open_receipts, includes_newest)
@@ -176,9 +185,11 @@ class Repairer:
                     continue
                 except ProblemError as error:
                     failures.append(error)
-                    if isinstance(error, UnavailableError):
-                        continue
-                    return
+                    if not isinstance(error, UnavailableError):
+                        if key.kind != "uploads":
+                            return
+                        is_full = True
+                    continue
                 self._replica.unrepaired_keys.discard(key)
 
         async with asyncio.TaskGroup() as task_group:

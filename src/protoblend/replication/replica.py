@@ -90,6 +90,9 @@ class Replica:
         self.unrepaired_keys: set[SegmentKey] = set()
         # Set by the repairer: why its last pass left a segment unrepaired.
         self.repair_failure: str | None = None
+        # Set by the repairer: the log index up to which this disk has every seal's manifest. A
+        # later checkpoint does not replace the log before it, because it may lack receipts.
+        self.archived_index = -1
         # A segment has a queue for as long as a task drains it.
         self._queues: dict[SegmentKey, list[_Write]] = {}
         self._queued_bytes = 0

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1
 from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.rounds import ROUNDS_PER_DELTA_BASE, DeltaBase
+from protoblend.replication.replica import Replica
 from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.parts import (
     COPY_KINDS,
@@ -55,10 +56,9 @@ def list_payload_segments(
     return {key: digest} | dict.fromkeys(list_base_segments(key.kind, base), base.digest)
 
 
-async def delete_expired_segments(
-    store: SegmentStore, state: ClusterState, *, is_worker: bool
-) -> None:
+async def delete_expired_segments(replica: Replica, state: ClusterState) -> None:
     """An aggregator follows retention. A worker keeps what the newest closed round needs."""
+    store, is_worker = replica.store, replica.is_cache
     rounds = state.list_stored_rounds()[-1 if is_worker else 0 :]
     oldest_round = rounds[0][0] if rounds else 0
     oldest_payload_round = state.oldest_payload_round
@@ -75,7 +75,7 @@ async def delete_expired_segments(
     }
     failures = []
     try:
-        limits["checkpoint"] = await _find_checkpoint_limit(store, state, is_worker)
+        limits["checkpoint"] = await _find_checkpoint_limit(replica, state)
     except OSError as error:
         failures.append(error)
     limits |= {COPY_KINDS[kind]: limit for kind, limit in limits.items() if kind in COPY_KINDS}
@@ -90,10 +90,12 @@ async def delete_expired_segments(
         raise failures[0]
 
 
-async def _find_checkpoint_limit(
-    store: SegmentStore, state: ClusterState, is_worker: bool
-) -> tuple[int, set[int]]:
-    """A full disk may lack the checkpoints of `state`. It keeps an older one for `recover`."""
+async def _find_checkpoint_limit(replica: Replica, state: ClusterState) -> tuple[int, set[int]]:
+    """`recover` needs an intact checkpoint up to `archived_index`, and all that follow it.
+
+    A disk that is full, or has yet to fetch a manifest, has none among those of `state`.
+    """
+    store, archived_index = replica.store, replica.archived_index
     oldest_number = min(state.checkpoint_digests)
     kept_numbers = {base.number for base in state.checkpoint_bases.values()}
     checkpoints = [
@@ -101,6 +103,7 @@ async def _find_checkpoint_limit(
             SegmentKey("checkpoint", index), digest, state.checkpoint_bases.get(index)
         )
         for index, digest in state.checkpoint_digests.items()
+        if index <= archived_index
     ]
 
     def list_fallback_numbers() -> set[int]:
@@ -112,9 +115,15 @@ async def _find_checkpoint_limit(
         ):
             return set()
         # A checkpoint and its base have two numbers. They are not read again in every pass.
-        return numbers if len(numbers) <= 2 else list_newest_checkpoint_numbers(store)
+        if len(numbers) <= 2:
+            return numbers
+        # A later checkpoint may have an earlier one as its base. An empty file is no checkpoint.
+        later_keys = [SegmentKey("checkpoint", n) for n in numbers if n > archived_index]
+        if any(version and version[1] for version in store.get_versions(later_keys).values()):
+            return numbers
+        return list_newest_checkpoint_numbers(store, archived_index)
 
-    if not is_worker:
+    if not replica.is_cache:
         kept_numbers |= await run_disk_call(list_fallback_numbers)
     return oldest_number, kept_numbers
 

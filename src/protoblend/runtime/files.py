@@ -1,7 +1,9 @@
 """Atomic, durable file operations."""
 
+import ctypes
 import fcntl
 import os
+import struct
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -11,6 +13,10 @@ from typing import IO
 SECRET_MODE = 0o600
 PUBLIC_MODE = 0o644
 _TEMPORARY_SUFFIX = ".protoblend-tmp"
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+# Of Linux's `struct statx`: stx_mask, and the seconds and nanoseconds of stx_btime.
+_STATX = struct.Struct("I76xqI164x")
+_libc = ctypes.CDLL(None)
 
 
 def sync_path(path: Path) -> None:
@@ -29,6 +35,15 @@ def is_path_present(path: Path) -> bool:
     except (FileNotFoundError, NotADirectoryError):
         return False
     return True
+
+
+def read_birth_time_ns(path: Path) -> int:
+    """Return 0 if the file system or the C library has none. `os.stat` omits it on Linux."""
+    buffer = ctypes.create_string_buffer(_STATX.size)
+    if hasattr(_libc, "statx"):
+        _libc.statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, buffer)
+    mask, seconds, nanoseconds = _STATX.unpack(buffer)
+    return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else 0
 
 
 def create_directory(path: Path) -> None:

@@ -4,6 +4,7 @@ One record of 100 MB would hold up the event loops and upload writes of every ag
 payload is cut into parts, and the log refers to an index record that lists their digests.
 """
 
+import math
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
@@ -129,7 +130,7 @@ def _read_parts(read: ReadRecords, key: SegmentKey, digest: bytes) -> bytes | No
 
 def find_newest_checkpoint(store: SegmentStore) -> tuple[int, bytes] | None:
     """Return the log index and payload of the newest intact checkpoint in `store`. Blocking."""
-    found = next(_iterate_checkpoints(store), None)
+    found = next(_iterate_checkpoints(store, math.inf), None)
     return None if found is None else (found.log_index, found.payload)
 
 
@@ -141,32 +142,40 @@ def has_payload(store: SegmentStore, key: SegmentKey, digest: bytes) -> bool:
     return False
 
 
-def list_newest_checkpoint_numbers(store: SegmentStore) -> set[int]:
-    """Return the segment numbers of the newest intact checkpoint and of its base. Blocking."""
-    if (found := next(_iterate_checkpoints(store), None)) is None:
+def list_newest_checkpoint_numbers(store: SegmentStore, max_index: int) -> set[int]:
+    """Return the number of the newest intact checkpoint up to `max_index`, and its base's."""
+    if (found := next(_iterate_checkpoints(store, max_index), None)) is None:
         return set()
     stored = _read_parts(store.read, SegmentKey("checkpoint", found.log_index), found.digest)
     base = parse_base(stored or b"")
     return {found.log_index, base.number} if base else {found.log_index}
 
 
-def find_fallback_checkpoint(store: SegmentStore) -> StoredCheckpoint | None:
+def find_fallback_checkpoint(
+    store: SegmentStore, max_index: float = math.inf
+) -> StoredCheckpoint | None:
     """Return the newest intact checkpoint that is sure to be a state of the log. Blocking.
 
     Nodes that found a cluster concurrently store different states at index 0, and only the digest
     in the log selects one of them.
     """
-    checkpoints = _iterate_checkpoints(store)
+    checkpoints = _iterate_checkpoints(store, max_index)
     found = next(checkpoints, None)
     is_ambiguous = found and found.log_index == 0 and next(checkpoints, None)
     return None if is_ambiguous else found
 
 
-def _iterate_checkpoints(store: SegmentStore) -> Iterator[StoredCheckpoint]:
-    """Yield the intact checkpoints, newest first."""
+def iterate_stored_checkpoints(store: SegmentStore, index: int) -> Iterator[StoredCheckpoint]:
+    """Yield the intact checkpoints at `index`. Blocking."""
+    key = SegmentKey("checkpoint", index)
+    with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
+        for digest in store.list_digests(key):
+            if (payload := read_stored_payload(store.read, key, digest)) is not None:
+                yield StoredCheckpoint(index, digest, payload)
+
+
+def _iterate_checkpoints(store: SegmentStore, max_index: float) -> Iterator[StoredCheckpoint]:
+    """Yield the intact checkpoints up to `max_index`, newest first."""
     for index in reversed(store.list_numbers("checkpoint")):
-        key = SegmentKey("checkpoint", index)
-        with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
-            for digest in store.list_digests(key):
-                if (payload := read_stored_payload(store.read, key, digest)) is not None:
-                    yield StoredCheckpoint(index, digest, payload)
+        if index <= max_index:
+            yield from iterate_stored_checkpoints(store, index)

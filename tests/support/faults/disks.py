@@ -11,7 +11,7 @@ import subprocess
 import zlib
 
 from protoblend.commit_log.head_file import read_head_index
-from protoblend.commit_log.record.files import HEAD_FILE, RECORD_DIRECTORY
+from protoblend.commit_log.record.files import HEAD_FILE, RECORD_DIRECTORY, RecordFiles
 from protoblend.config.node import load_node_bundle
 from protoblend.membership.disk.identity import Disk
 
@@ -63,6 +63,8 @@ def roll_back_device(directory, copy, generator):
     _create_restore("")(directory, copy, generator)
     disk = Disk(directory, load_node_bundle(directory.parent).config.cluster_id)
     disk.load()
+    (files := RecordFiles(directory)).load()
+    files.renew_end_file()
     disk.advance(disk.record, renew_sentinels=True)
     assert disk.load()[0] == "intact"
 

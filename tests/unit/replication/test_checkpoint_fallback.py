@@ -4,11 +4,12 @@ import msgspec
 import pytest
 
 from protoblend.commit_log.snapshots import encode_state
-from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication import checkpointer, payload_writer
 from protoblend.replication.retention import delete_expired_segments
 from protoblend.storage.parts import find_newest_checkpoint, split_payload
 from protoblend.storage.segments import SegmentKey
+from tests.support.cluster import wait_until
 from tests.support.scripted import ScriptedCluster
 
 
@@ -35,7 +36,7 @@ async def test_the_initial_checkpoint_is_kept_after_a_fallback(tmp_path, monkeyp
         assert bool(expected.checkpoint_bases) == is_delta
         for _ in range(2):
             node = await cluster.start_node("a")
-            await delete_expired_segments(node.store, node.follower.state, is_worker=False)
+            await delete_expired_segments(node.replica, node.follower.state)
             assert node.follower.state == expected
 
 
@@ -80,11 +81,39 @@ async def test_a_full_disk_keeps_its_last_intact_checkpoint(cluster, monkeypatch
         await cluster.nodes["a"].checkpointer.write_checkpoint()
         node.get_path("checkpoint", cluster.log.checkpoint.log_index).touch()
         state = await node.follower.synchronize()
-        await delete_expired_segments(node.store, state, is_worker=False)
+        await delete_expired_segments(node.replica, state)
         assert find_newest_checkpoint(node.store) == expected
         assert len(node.store.list_numbers("checkpoint")) <= 4
     node.is_reachable = True
     await node.repairer.repair()
-    await delete_expired_segments(node.store, state, is_worker=False)
+    await delete_expired_segments(node.replica, state)
     assert node.store.list_numbers("checkpoint") == sorted(state.checkpoint_digests)
     assert node.store.list_numbers("checkpoint-copy") == []
+
+
+async def test_a_checkpoint_replaces_no_earlier_one_until_its_manifests_are_stored(cluster):
+    await cluster.commit_uploads(["s1"])
+    await cluster.maintain_disks()
+    node = cluster.nodes["c"]
+    earlier_index = find_newest_checkpoint(node.store)[0]
+    for _ in range(3):
+        await cluster.close_round()
+        await cluster.nodes["a"].checkpointer.maintain_log()
+        await wait_until(lambda: not node.replica._queues)
+    node.get_path("manifest", 1).unlink()
+    state = await node.follower.synchronize()
+    assert earlier_index < min(state.checkpoint_digests)
+    cluster.nodes["a"].is_reachable = cluster.nodes["b"].is_reachable = False
+    with pytest.raises(UnavailableError):
+        await node.repairer.repair()
+    await delete_expired_segments(node.replica, state)
+    assert earlier_index in node.store.list_numbers("checkpoint")
+
+    # A disk that takes no uploads still fetches every manifest.
+    cluster.nodes["a"].is_reachable = True
+    await cluster.commit_uploads(["s1"], "ab")
+    node.replica._min_free_bytes = 1 << 60
+    with pytest.raises(ProblemError, match="bytes are free"):
+        await node.repairer.repair(include_open_round=True)
+    await delete_expired_segments(node.replica, state)
+    assert earlier_index not in node.store.list_numbers("checkpoint")

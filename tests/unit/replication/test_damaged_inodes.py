@@ -43,10 +43,11 @@ async def test_every_other_expired_segment_is_deleted(
     for _ in range(5):
         await cluster.commit_uploads(["s1"])
         await cluster.close_round()
+    node.replica.is_cache = is_worker
     node.store.append(SegmentKey("manifest-copy", 0), split_payload(b"expired"))
     damage_inode(monkeypatch, node.store.directory / name)
     with pytest.raises(OSError, match=name) if expected else contextlib.nullcontext():
-        await delete_expired_segments(node.store, node.follower.state, is_worker=is_worker)
+        await delete_expired_segments(node.replica, node.follower.state)
     assert [number for number in node.store.list_numbers("uploads") if number < 4] == expected
     assert node.store.list_numbers("manifest-copy") == []
 

@@ -139,7 +139,7 @@ async def test_a_worker_keeps_the_segments_of_the_newest_round_that_fit(
     worker.follower.state.closed_rounds[4].max_payload_age = 2
     if not has_space:
         worker.store.get_free_bytes = lambda: 0
-    await delete_expired_segments(worker.store, worker.follower.state, is_worker=True)
+    await delete_expired_segments(worker.replica, worker.follower.state)
     assert worker.store.list_numbers("uploads") == expected
 
 

@@ -140,7 +140,7 @@ async def test_a_round_that_expires_during_its_repair_is_not_lost(cluster):
         for _ in range(2):
             await cluster.close_round()
         for other in map(cluster.nodes.get, "ab"):
-            await delete_expired_segments(other.store, other.follower.state, is_worker=False)
+            await delete_expired_segments(other.replica, other.follower.state)
     assert not node.repairer.lost_segments
 
 

@@ -15,6 +15,7 @@ from protoblend.admin.backup.restoration import (
 )
 from protoblend.admin.backup.scratch import open_scratch_directory
 from protoblend.admin.backup.survivors import get_change_time, read_disks
+from protoblend.admin.backup.unfetched_rounds import unseal_unfetched_rounds
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.config.cluster import Cluster, ClusterConfig
@@ -62,6 +63,7 @@ def recover_cluster(
             )
         LocalCluster(old_cluster.directory).stop()
         saved_at, failures = get_change_time(disks.state), list(disks.log_failures)
+        failures += unseal_unfetched_rounds(disks.state, disks)
         batches = _merge_segments(disks.stores, scratch_directory, failures)
         source = RestoreSource(
             disks.state,

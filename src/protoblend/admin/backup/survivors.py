@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import shutil
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,7 +27,7 @@ from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, NodeBundle, load_node_bundle
 from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Progress, read_disk_record
 from protoblend.protocol.errors import UnavailableError
-from protoblend.storage.parts import find_newest_checkpoint
+from protoblend.storage.parts import find_newest_checkpoint, iterate_stored_checkpoints
 from protoblend.storage.segments import SEGMENT_DIRECTORY, UNREADABLE_FILE_ERRNOS, SegmentStore
 
 _LOG_FILE = "commit-log.sqlite"
@@ -56,6 +57,8 @@ class Disks(NamedTuple):
     checkpoint_index: int = 0
     # A sentence on each disk or commit log that could not be read to its end.
     log_failures: Sequence[str] = ()
+    # Yields the older checkpoints, oldest first, each with the log entries that follow it.
+    iterate_earlier_states: Callable[[], Iterable[ClusterState]] = tuple
 
     def has_every_revocation(self, newest: Registry, recorded_index: int) -> bool:
         """Return whether the disks are sure to hold every confirmed revocation.
@@ -96,27 +99,19 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
         return Disks(stores, None, log_failures=log_failures)
     newest_disk, (log_index, payload) = max(found.items(), key=lambda pair: pair[1][0])
     state = decode_saved_state(payload)
-    if cluster.config.commit_log == "sqlite":
-        # SQLite writes to a database that it opens after a crash, so it gets a copy.
-        with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
-            for path in newest_disk.store.directory.parent.glob(f"{_LOG_FILE}*"):
-                try:
-                    shutil.copyfile(path, Path(directory, path.name))
-                except OSError as error:
-                    log_failures.append(f"Cannot read {path}: {error.strerror}.")
-            path = Path(directory, _LOG_FILE)
-            asyncio.run(_apply_log(path, cluster.config.cluster_id, state, log_index))
-    else:
-        # The log of a disk that `state` does not list may be that of another founding.
-        disk_ids = {voter.disk_id for voter in state.membership.all_voters.values()}
-        voter_disks = (d for d in disks if d.progress and d.progress.disk_id in disk_ids)
-        log_disks = list(dict.fromkeys([newest_disk, *voter_disks]))
-        index = log_index
-        if not uses_record(state):
-            index, failures = _apply_etcd_logs(log_disks, state, index, scratch_directory)
-            log_failures += failures
-        if uses_record(state):
-            log_failures += _apply_records(disks, state, index)
+    replay_log = functools.partial(_replay_log, cluster, disks, scratch_directory)
+    log_failures += replay_log(newest_disk, state, log_index)[1]
+
+    def iterate_earlier_states() -> Iterator[ClusterState]:
+        numbers = [(n, disk) for disk in found for n in disk.store.list_numbers("checkpoint")]
+        last_index = -1
+        for index, disk in sorted(numbers, key=lambda item: item[0]):
+            if last_index < index < log_index:
+                for stored in iterate_stored_checkpoints(disk.store, index):
+                    earlier_state = decode_saved_state(stored.payload)
+                    last_index = replay_log(disk, earlier_state, index)[0]
+                    yield earlier_state
+
     intact_disks = [d for d in found if found[d][0] == d.store.list_numbers("checkpoint")[-1]]
     intact_names = _identify_owners(intact_disks, state.membership)
     # Either list of aggregators may be out of date. A worker's disk counts in neither.
@@ -124,7 +119,40 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
         len(intact_names & names) >= get_majority_size(len(names))
         for names in ({node.name for node in cluster.aggregators}, set(state.membership.voters))
     )
-    return Disks(stores, state, is_majority, log_index, log_failures)
+    return Disks(stores, state, is_majority, log_index, log_failures, iterate_earlier_states)
+
+
+def _replay_log(
+    cluster: Cluster,
+    disks: list[_Disk],
+    scratch_directory: Path,
+    checkpoint_disk: _Disk,
+    state: ClusterState,
+    log_index: int,
+) -> tuple[int, list[str]]:
+    """Apply the entries after `log_index`. Return the last index and `Disks.log_failures`."""
+    failures = []
+    if cluster.config.commit_log == "sqlite":
+        # SQLite writes to a database that it opens after a crash, so it gets a copy.
+        with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
+            for path in checkpoint_disk.store.directory.parent.glob(f"{_LOG_FILE}*"):
+                try:
+                    shutil.copyfile(path, Path(directory, path.name))
+                except OSError as error:
+                    failures.append(f"Cannot read {path}: {error.strerror}.")
+            path = Path(directory, _LOG_FILE)
+            log_index = asyncio.run(_apply_log(path, cluster.config.cluster_id, state, log_index))
+        return log_index, failures
+    # The log of a disk that `state` does not list may be that of another founding.
+    disk_ids = {voter.disk_id for voter in state.membership.all_voters.values()}
+    voter_disks = (d for d in disks if d.progress and d.progress.disk_id in disk_ids)
+    log_disks = list(dict.fromkeys([checkpoint_disk, *voter_disks]))
+    if not uses_record(state):
+        log_index, failures = _apply_etcd_logs(log_disks, state, log_index, scratch_directory)
+    if uses_record(state):
+        log_index, record_failures = _apply_records(disks, state, log_index)
+        failures += record_failures
+    return log_index, failures
 
 
 def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> tuple[list[_Disk], list[str]]:
@@ -180,7 +208,7 @@ def _identify_owners(disks: list[_Disk], membership: Membership) -> set[str]:
     return set(filter(None, names))
 
 
-async def _apply_log(path: Path, cluster_id: str, state: ClusterState, log_index: int) -> None:
+async def _apply_log(path: Path, cluster_id: str, state: ClusterState, log_index: int) -> int:
     """Apply the entries after `log_index`, up to the first one that is lost or damaged."""
     with (
         contextlib.suppress(ConfigError, UnavailableError, CompactedError, msgspec.DecodeError),
@@ -190,6 +218,7 @@ async def _apply_log(path: Path, cluster_id: str, state: ClusterState, log_index
             for entry in page.entries.values():
                 _apply_entry(state, entry)
             log_index = page.last_index
+    return log_index
 
 
 def _apply_etcd_logs(
@@ -222,13 +251,20 @@ def _apply_etcd_logs(
     return log_index, failures
 
 
-def _apply_records(disks: list[_Disk], state: ClusterState, log_index: int) -> list[str]:
-    """Apply every entry after `log_index` that a disk has voted for. Return `log_failures`."""
+def _apply_records(
+    disks: list[_Disk], state: ClusterState, log_index: int
+) -> tuple[int, list[str]]:
+    """Like `_replay_log`, for every entry that a disk has voted for."""
     directories = [disk.store.directory.parent for disk in disks]
     records = {directory: RecordFiles(directory).load() for directory in directories}
+    parts = [*records.values()] + [
+        record._replace(chain=chain, confirmed_index=0)
+        for record in records.values()
+        for chain in record.earlier_chains
+    ]
     while holders := [
         record
-        for record in records.values()
+        for record in parts
         if log_index < record.chain.last_index
         and record.chain.contains_position(get_state_position(state, log_index))
     ]:
@@ -246,7 +282,7 @@ def _apply_records(disks: list[_Disk], state: ClusterState, log_index: int) -> l
             advance_digest(state, log_index, entry)
             _apply_entry(state, entry)
     gap = f"no checkpoint and no record has log index {log_index + 1}"
-    return [
+    return log_index, [
         f"Cannot read the whole commit log in {directory}: {record.damage or gap}."
         for directory, record in records.items()
         if record.damage or record.confirmed_index > log_index

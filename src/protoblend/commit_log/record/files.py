@@ -5,9 +5,8 @@ size, a CRC-32 that continues the previous frame's, and a `Frame` in MessagePack
 write and one fdatasync, so it replaces entries atomically.
 
 `commit-record.head` is written after that fdatasync and before the vote. A frame that is invalid
-below the head is therefore damage, and one above it is a torn write. The empty file
-`commit-record/LOCATION.end` is renamed with each head. A restore into the existing files overwrites
-the head, but leaves that name.
+below the head is therefore damage, and one above it is a torn write. A restore into the existing
+files overwrites the head, which `end_file.py` detects.
 """
 
 import contextlib
@@ -22,11 +21,12 @@ from typing import NamedTuple
 import msgspec
 
 from protoblend.commit_log.head_file import create_head_file, read_head_index, write_head_file
+from protoblend.commit_log.record import end_file
 from protoblend.commit_log.record.chain import NULL_POSITION, Chain, Frame, apply_frame
 from protoblend.runtime.files import create_directory, is_path_present, sync_path, write_file
 
 RECORD_DIRECTORY, HEAD_FILE = "commit-record", "commit-record.head"
-_ENTRIES_SUFFIX, _END_SUFFIX = ".entries", ".end"
+_ENTRIES_SUFFIX = ".entries"
 _MAGIC = b"PBCOMM01"
 _FRAME_HEADER = struct.Struct("<II")
 _LOCATION_SLOT, _FIRST_FILE_SLOT = 0, 1
@@ -45,6 +45,10 @@ class StoredRecord(NamedTuple):
     published_index: int
     # Why this disk may have lost a vote, or None. `chain` then ends before the damage.
     damage: str | None
+    # Whether the files were copied or restored, so that they may lack the newest votes.
+    is_copy: bool
+    # The chains that a base frame has replaced, oldest first. Only `recover` needs them.
+    earlier_chains: list[Chain]
 
 
 def decode_frames(content: bytes) -> Iterator[tuple[Frame, int, int]]:
@@ -87,22 +91,30 @@ class RecordFiles:
         self._forget_files()
         chain, durable_index, last = Chain(NULL_POSITION), -1, Frame(NULL_POSITION, [], 0, 0)
         head_location, first_number, damage = self._read_head()
+        is_copy, earlier_chains = False, []
         try:
-            head_location = max(head_location, min_location, *self._list_numbers(_END_SUFFIX))
+            end_location = end_file.read_end_location(self._directory)
+            head_location = max(head_location, min_location, end_location)
             for number in (number for number in self._list_numbers() if number >= first_number):
                 if number != first_number + len(self._start_indexes):
                     raise ValueError(f"a file before {self._get_path(number)} is missing")
                 for frame, is_durable in self._load_file(number, head_location):
-                    chain, last = apply_frame(chain, frame), frame
+                    previous, chain, last = chain, apply_frame(chain, frame), frame
+                    if previous is not chain and previous.last_index > previous.base_index:
+                        earlier_chains.append(previous)
                     kept_index = min(durable_index, frame.start.log_index)
                     durable_index = chain.last_index if is_durable else kept_index
             if self.location < head_location:
                 raise ValueError(f"{self._directory} lacks entries that this node has confirmed")
+            is_copy = end_file.is_end_file_copied(self._directory, head_location)
         except (OSError, ValueError) as error:
             damage = str(error)
-        return StoredRecord(
-            chain, durable_index, last.confirmed_index, last.published_index, damage
-        )
+        indexes = durable_index, last.confirmed_index, last.published_index
+        return StoredRecord(chain, *indexes, damage, is_copy, earlier_chains)
+
+    def renew_end_file(self) -> None:
+        """Make these files the original, once the disk guard has approved them."""
+        end_file.renew_end_file(self._directory, self.location)
 
     def _read_head(self) -> tuple[int, int, str | None]:
         """Return its location and its first file, and the damage to it, if any."""
@@ -185,14 +197,7 @@ class RecordFiles:
         self.location, self._pending = location, b""
         # A full disk may refuse the new name, and must keep voting.
         with contextlib.suppress(OSError):
-            self._rename_end_file()
-
-    def _rename_end_file(self) -> None:
-        path = self._directory / f"{self.location}{_END_SUFFIX}"
-        if locations := self._list_numbers(_END_SUFFIX):
-            path.with_stem(str(locations[-1])).rename(path)
-        else:
-            path.touch(0o600)
+            end_file.rename_end_file(self._directory, location)
 
     def find_damaged_file(self) -> Path | None:
         """Return a file whose fsynced part has changed. Another thread may append meanwhile."""
@@ -248,9 +253,11 @@ class RecordFiles:
         self._extents[number] = len(_MAGIC), self._checksum
         self.location = number * _LOCATIONS_PER_FILE + len(_MAGIC)
 
-    def _list_numbers(self, suffix: str = _ENTRIES_SUFFIX) -> list[int]:
+    def _list_numbers(self) -> list[int]:
         names = os.listdir(self._directory) if is_path_present(self._directory) else []
-        stems = (name.removesuffix(suffix) for name in names if name.endswith(suffix))
+        stems = (
+            name.removesuffix(_ENTRIES_SUFFIX) for name in names if name.endswith(_ENTRIES_SUFFIX)
+        )
         return sorted(int(stem) for stem in stems if stem.isdecimal())
 
     def _get_path(self, number: int) -> Path:

@@ -4,23 +4,16 @@ A copy of a file has a later birth time, which no program can set. `chown` and `
 the ctime. See journal/disk-guard.md.
 """
 
-import ctypes
-import os
 import secrets
-import struct
 from pathlib import Path
 
 import msgspec
 
-from protoblend.runtime.files import sync_path
+from protoblend.runtime.files import read_birth_time_ns, sync_path
 
 SENTINEL_PREFIX = "mark-"
 # The creation of a file sets its birth time, mtime and ctime within this period.
 _CREATION_NS = 10**9
-_AT_FDCWD, _STATX_BTIME = -100, 0x800
-# Of Linux's `struct statx`: stx_mask, and the seconds and nanoseconds of stx_btime.
-_STATX = struct.Struct("I76xqI164x")
-_libc = ctypes.CDLL(None)
 
 
 class Sentinel(msgspec.Struct, frozen=True):
@@ -51,16 +44,7 @@ def verify_sentinel(directory: Path, sentinel: Sentinel | None) -> bool:
         return False
     # A file system may give the number of a deleted inode to its copy.
     status = (path := directory / sentinel.name).stat()
-    times_ns = _read_birth_time_ns(path), status.st_mtime_ns
+    times_ns = read_birth_time_ns(path), status.st_mtime_ns
     return status.st_ctime_ns == sentinel.ctime_ns or all(
         0 <= sentinel.ctime_ns - time_ns < _CREATION_NS for time_ns in times_ns
     )
-
-
-def _read_birth_time_ns(path: Path) -> int:
-    """Return 0 if the file system or the C library has none. `os.stat` omits it on Linux."""
-    buffer = ctypes.create_string_buffer(_STATX.size)
-    if hasattr(_libc, "statx"):
-        _libc.statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, buffer)
-    mask, seconds, nanoseconds = _STATX.unpack(buffer)
-    return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else 0

@@ -104,9 +104,6 @@ def _may_prefetch(node: Node) -> bool:
 
 
 async def _delete_expired_segments(node: Node) -> None:
-    replication, is_worker = node.replication, node.bundle.config.node.role == "worker"
-    round_seconds = replication.follower.state.open_round.record.duration_seconds
-    replication.replicator.replica.uploads.expire_caches(round_seconds)
-    await delete_expired_segments(
-        replication.store, replication.follower.state, is_worker=is_worker
-    )
+    replica, state = node.replication.replicator.replica, node.replication.follower.state
+    replica.uploads.expire_caches(state.open_round.record.duration_seconds)
+    await delete_expired_segments(replica, state)

@@ -11,7 +11,6 @@ from protoblend.commit_log.record.files import RecordFiles
 from protoblend.config.node import ConfigError
 from protoblend.membership.disk.identity import Disk
 from tests.support.faults import disks
-from tests.support.promises import BrokenPromiseError, check_promise
 
 WAL_PATH = "etcd/member/wal/0000000000000000-0000000000000000.wal"
 
@@ -71,8 +70,10 @@ def test_a_flush_that_fails_at_any_step_is_no_replaced_directory(
 
 
 def test_a_change_of_modes_leaves_the_disk_intact(disk):
+    RecordFiles(disk.directory).append_frame(Frame(Position(10, b"state"), [], 10, 10))
     time.sleep(0.02)
     disks.change_modes(disk.directory)
+    assert not RecordFiles(disk.directory).load().is_copy
     assert load_status(disk.directory) == "intact"
 
 
@@ -84,38 +85,33 @@ def test_a_restore_into_the_existing_files_is_noticed_after_one_count(disk, tmp_
     assert load_status(disk.directory) == "copied"
 
 
-@pytest.mark.parametrize(
-    "deletes_newer_files",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                reason="last_second_copy_loses_uploads: `rsync --delete` keeps an unchanged "
-                "sentinel, and deletes the record's end file",
-                raises=BrokenPromiseError,
-                strict=True,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("restore", ["cp -a", "rsync --delete", "rsync --delete, no end file"])
+@pytest.mark.parametrize("earlier_vote_count", [0, 1])
 def test_a_restore_into_the_existing_files_is_noticed_after_one_vote(
-    disk, tmp_path, deletes_newer_files
+    disk, tmp_path, restore, earlier_vote_count
 ):
-    files = RecordFiles(disk.directory)
-    files.append_frame(Frame(Position(10, b"state"), [], 10, 10))
+    files, start = RecordFiles(disk.directory), Position(10, b"state")
+    files.renew_end_file()
+    for _ in range(earlier_vote_count):
+        files.append_frame(Frame(start, [], 10, 10))
     disks.copy_path(disk.directory, tmp_path / "copy")
     old_paths = set(disk.directory.rglob("*"))
-    files.append_frame(Frame(Position(10, b"state"), [b"receipt"], 10, 10))
+    files.append_frame(Frame(start, [b"receipt"], 10, 10))
+    assert not RecordFiles(disk.directory).load().is_copy
     time.sleep(0.02)
-    disks.copy_path(f"{tmp_path}/copy/.", disk.directory)
-    if deletes_newer_files:
+    # ext4 gives the inode of a deleted file to the next one.
+    if restore != "cp -a":
         for path in set(disk.directory.rglob("*")) - old_paths:
             path.unlink()
-    stored = RecordFiles(disk.directory).load()
-    assert stored.chain.last_index == 10
-    with check_promise():
-        assert stored.damage or load_status(disk.directory) != "intact"
+    disks.copy_path(f"{tmp_path}/copy/.", disk.directory)
+    # A copy of a running node misses the file if it is renamed meanwhile.
+    if restore.endswith("no end file") and earlier_vote_count:
+        next(disk.directory.glob("commit-record/*.end")).unlink()
+    stored = (files := RecordFiles(disk.directory)).load()
+    assert stored.damage if restore == "cp -a" and earlier_vote_count else stored.is_copy
+    if restore != "cp -a":
+        files.renew_end_file()
+        assert not RecordFiles(disk.directory).load().is_copy
 
 
 def test_a_file_copy_is_noticed(disk, tmp_path):

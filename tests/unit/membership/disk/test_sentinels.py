@@ -9,7 +9,6 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from protoblend.membership.disk import sentinels
 from protoblend.membership.disk.sentinels import create_sentinel, verify_sentinel
 
 
@@ -58,7 +57,7 @@ def test_a_missing_sentinel_is_invalid(directory):
 
 
 def test_without_birth_times_only_an_unchanged_ctime_is_valid(directory, monkeypatch):
-    monkeypatch.setattr(sentinels, "_libc", Mock(statx=Mock(return_value=-1)))
+    monkeypatch.setattr("protoblend.runtime.files._libc", Mock(statx=Mock(return_value=-1)))
     sentinel = create_sentinel(directory)
     assert verify_sentinel(directory, sentinel)
     run_script(directory, "chmod -R g+rw data")
