@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from benchmarks.accuracy import wical
+from benchmarks.accuracy.answers import Answers, answer_requests
 from protoblend.evaluation.sources import MemoryFleet, SiteData, SiteInfo
 from protoblend.simulation.fleets.fleet import ROOM_TYPES, Scenario
 from protoblend.simulation.fleets.scenarios import GENERATORS
@@ -29,6 +30,10 @@ LABELLINGS = {
     "30 low": wical.Labelling(30, 0.45, is_low=True),
     "100": wical.Labelling(100, 1.0),
     "300": wical.DONOR_LABELLING,
+    "4 answers": Answers([4]),
+    "4 late answers": Answers([0, 4]),
+    "10 answers": Answers([4, 6]),
+    "4 random": Answers([4], is_random=True),
 }
 CONDITIONS = {
     "plain": "nothing unusual",
@@ -148,13 +153,11 @@ def _create_site(room: Room, case: DayCase, is_target: bool, rng: np.random.Gene
     # Separate streams give every labelling and condition the same days.
     label_rng, day_rng, condition_rng = rng.spawn(3)
     labelling = LABELLINGS[case.labelling] if is_target else wical.DONOR_LABELLING
-    labels, _, times = wical.draw_labelled_rows(
-        label_rng, room.capacity + 1, labelling.label_count, labelling
-    )
-
     convert_rows = _FEATURE_MAPS.get(case.condition, np.asarray)
 
-    def draw_whole_day(day: int, rows_per_hour: int) -> tuple[np.ndarray, np.ndarray]:
+    def draw_whole_day(
+        day: int, rows_per_hour: int, day_rng=day_rng
+    ) -> tuple[np.ndarray, np.ndarray]:
         schedule = SCHEDULES.get(case.schedule) or draw_schedule(day_rng)
         counts = draw_day(day_rng, schedule, room.capacity, rows_per_hour)
         rows = convert_rows(room.draw_rows(day_rng, counts, day))
@@ -162,8 +165,15 @@ def _create_site(room: Room, case: DayCase, is_target: bool, rng: np.random.Gene
             _add_bursts(condition_rng, rows, counts)
         return rows, counts
 
-    history, _ = draw_whole_day(1, case.rows_per_hour if is_target else _DONOR_ROWS_PER_HOUR)
-    samples = convert_rows(room.draw_rows(label_rng, labels, 0)) if len(labels) else history[:0]
+    history, counts = draw_whole_day(1, case.rows_per_hour if is_target else _DONOR_ROWS_PER_HOUR)
+    if isinstance(labelling, Answers):
+        days = draw_whole_day(0, case.rows_per_hour, label_rng), (history, counts)
+        samples, labels, times = answer_requests(label_rng, labelling, days)
+    else:
+        labels, _, times = wical.draw_labelled_rows(
+            label_rng, room.capacity + 1, labelling.label_count, labelling
+        )
+        samples = convert_rows(room.draw_rows(label_rng, labels, 0)) if len(labels) else history[:0]
     site = SiteData(
         info=SiteInfo(room.site_id, len(labels), room.tags["room_type"], room.tags["hardware"]),
         tags=room.tags,

@@ -26,6 +26,7 @@ def create_app(*, has_cluster_commands: bool = True) -> typer.Typer:
     site_app = create_group("Run a site.")
     site_app.command("run")(site_run.run_site)
     site_app.command("label")(site_state.label_rows)
+    site_app.command("label-requests")(site_state.print_label_requests)
     site_app.command("reset")(site_state.reset_site)
     app.add_typer(site_app, name="site")
     return app

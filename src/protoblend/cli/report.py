@@ -193,11 +193,11 @@ def _print_visits(report: "FleetReport", visit_count: int) -> None:
         return
     print_line("Labelling visits that would help most, among the sites of the last day:")
     print_table(
-        ["RANK", "SITE_ID", "ROOM_TYPE", "HARDWARE", "COUNTS_TO_LABEL", "WHY"],
+        ["RANK", "SITE_ID", "ROOM_TYPE", "HARDWARE", "OPEN_REQUESTS", "COUNTS_TO_LABEL", "WHY"],
         (
             [
                 *(rank, visit.site_id, visit.room_type or None, visit.hardware or None),
-                *(format_ranges(visit.counts) or None, visit.reason),
+                *(visit.open_request_count, format_ranges(visit.counts) or None, visit.reason),
             ]
             for rank, visit in enumerate(report.labelling_visits[:visit_count], 1)
         ),
@@ -225,7 +225,7 @@ def _list_history_rows(report: "FleetReport") -> list[list[object]]:
 
 def _list_visit_rows(report: "FleetReport") -> list[list[object]]:
     rows: list[list[object]] = [
-        ["rank", "site_id", "room_type", "hardware", "counts", "score", "reason"]
+        ["rank", "site_id", "room_type", "hardware", "counts", "score", "reason", "open_requests"]
     ]
     for rank, visit in enumerate(report.labelling_visits, 1):
         counts = " ".join(map(str, visit.counts))
@@ -238,6 +238,7 @@ def _list_visit_rows(report: "FleetReport") -> list[list[object]]:
                 counts,
                 visit.score,
                 visit.reason,
+                visit.open_request_count,
             ]
         )
     return rows

@@ -1,9 +1,10 @@
-"""`protoblend site label` and `protoblend site reset`, which change a site's state directory."""
+"""`protoblend site label`, `label-requests` and `reset`, which work on a site's state directory."""
 
 import os
-from datetime import UTC, datetime
+import time
+from datetime import UTC, datetime, tzinfo
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -20,9 +21,15 @@ from protoblend.cli.column_options import (
     parse_column_options,
     parse_time_zone,
 )
-from protoblend.cli.output import format_count, print_line
+from protoblend.cli.output import format_count, print_line, print_notice
 from protoblend.errors import ExpectedError
+from protoblend.protocol.limits import CLASS_COUNT, MAX_REQUEST_COUNT
 
+if TYPE_CHECKING:
+    from protoblend.site.labels import LabelPeriods
+
+# The period that `--now` labels.
+_RECENT_SECONDS = 60
 _NO_ROWS = "no row. The agent's log says if the times of its rows are uncertain"
 
 StateOption = Annotated[
@@ -31,8 +38,20 @@ StateOption = Annotated[
 
 
 def label_rows(
-    input_path: Annotated[str, typer.Argument(metavar="LABELS.csv", help="`-` is standard input.")],
     state_directory: StateOption,
+    input_path: Annotated[
+        str | None, typer.Argument(metavar="[LABELS.csv]", help="`-` is standard input.")
+    ] = None,
+    current_count: Annotated[
+        int | None,
+        typer.Option(
+            "--now",
+            metavar="COUNT",
+            min=0,
+            max=CLASS_COUNT - 1,
+            help="In place of a file: the people who were in the room during the last minute.",
+        ),
+    ] = None,
     max_hold_seconds: Annotated[
         float | None,
         typer.Option(
@@ -100,14 +119,21 @@ def label_rows(
     import msgspec
 
     from protoblend.csv_input.records import open_csv
-    from protoblend.csv_input.times import format_time
     from protoblend.site.agent.label_file import read_label_file
     from protoblend.site.agent.label_table import LabelOptions
-    from protoblend.site.labels import DEFAULT_MAX_HOLD_SECONDS
-    from protoblend.site.state.label_import import submit_request
+    from protoblend.site.agent.repeated_hours import convert_to_wall_clock
+    from protoblend.site.labels import DEFAULT_MAX_HOLD_SECONDS, LabelPeriods
 
     _require_state_directory(state_directory)
     row_zone = parse_time_zone("--row-time-zone", row_time_zone)
+    if (input_path is None) == (current_count is None) or (replace and input_path is None):
+        raise typer.BadParameter("pass either LABELS.csv, or --now COUNT without --replace")
+    if input_path is None:
+        end = time.time()
+        periods = [(end - _RECENT_SECONDS, end)]
+        periods = convert_to_wall_clock(periods, row_zone or UTC)
+        _submit_labels(state_directory, LabelPeriods(periods, [current_count or 0]), row_zone)
+        return
     columns = parse_column_options(
         label=label_column,
         time=time_column,
@@ -147,10 +173,20 @@ def label_rows(
         replaces_source=replace,
         # Two inputs of a pipe need not be versions of one file.
         clears_gaps=input_path != "-",
-        is_wall_clock=row_zone not in (None, UTC),
-        has_utc_rows=row_zone == UTC,
     )
-    if (result := submit_request(state_directory, labels)) is None:
+    _submit_labels(state_directory, labels, row_zone)
+
+
+def _submit_labels(state_directory: Path, labels: "LabelPeriods", row_zone: tzinfo | None) -> None:
+    import msgspec
+
+    from protoblend.csv_input.times import format_time
+    from protoblend.site.state.remote_calls import submit_labels
+
+    labels = msgspec.structs.replace(
+        labels, is_wall_clock=row_zone not in (None, UTC), has_utc_rows=row_zone == UTC
+    )
+    if (result := submit_labels(state_directory, labels)) is None:
         raise ExpectedError(
             f"the process that uses {state_directory} does not answer. The labels are queued: an "
             "agent of this version imports them once it has read its input's header"
@@ -166,6 +202,54 @@ def label_rows(
             f"no label matched. They span {format_time(labels.periods[0][0])} to "
             f"{format_time(labels.periods[-1][1])}, and the site has recorded "
             + (f"rows from {format_time(span[0])} to {format_time(span[1])}" if span else _NO_ROWS)
+        )
+
+
+def print_label_requests(
+    state_directory: StateOption,
+    count: Annotated[
+        int | None,
+        typer.Option(
+            min=1, max=MAX_REQUEST_COUNT, help="Default: the open requests, which are worth asking."
+        ),
+    ] = None,
+    time_zone: Annotated[
+        str | None,
+        typer.Option(metavar="ZONE", help="Of the printed times. Default: this device's."),
+    ] = None,
+) -> None:
+    """Print the recorded periods whose true counts would teach the site the most.
+
+    The output is CSV with the columns `start,end,label`. Fill in the usual count of each period
+    that you know, and pass the file to `protoblend site label`.
+    """
+    from protoblend.site.state.open_requests import RequestQuery
+    from protoblend.site.state.remote_calls import submit_query
+
+    _require_state_directory(state_directory)
+    zone = parse_time_zone("--time-zone", time_zone)
+    if (result := submit_query(state_directory, RequestQuery(count))) is None:
+        raise ExpectedError(
+            f"the process that uses {state_directory} does not answer. It must be of version 0.4.0 "
+            "or later, and an agent must have read its input's header"
+        )
+    print_line("start,end,label")
+    for request in result.requests:
+        times = [datetime.fromtimestamp(seconds, UTC) for seconds in request]
+        cells = [
+            (item.replace(tzinfo=None) if result.has_naive_times else item.astimezone(zone))
+            for item in times
+        ]
+        print_line(f"{cells[0].isoformat()},{cells[1].isoformat()},")
+    if not result.requests:
+        print_notice(
+            "No request is open: the labels cover the recorded rows, or the site has not yet "
+            "recorded five minutes of rows with a certain time."
+        )
+    elif result.has_naive_times:
+        print_notice(
+            "These are the sensor's times, which have no offset. Pass their zone to `site label` "
+            "as both --time-zone and --row-time-zone."
         )
 
 

@@ -10,6 +10,8 @@ BODY_TIMEOUT_SECONDS = 30.0
 MAX_IDENTIFIER_LENGTH = 64
 MAX_TAG_COUNT = 16
 MAX_TAG_LENGTH = 128
+# A site's label requests: the open ones, and those of one call.
+MAX_OPEN_REQUEST_COUNT, MAX_REQUEST_COUNT = 10, 100
 # Rounds and sequences stay exact in a JSON number.
 MAX_INTEGER = 2**53 - 1
 MAX_SPACES_PER_ROUND = 64

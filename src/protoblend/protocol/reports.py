@@ -104,7 +104,7 @@ class LabelGroup(msgspec.Struct, frozen=True):
     error: float | None
 
 
-class LabellingVisit(msgspec.Struct, frozen=True):
+class LabellingVisit(msgspec.Struct, frozen=True, omit_defaults=True):
     """A site to label, assuming that the visits before it in the list are made."""
 
     site_id: str
@@ -115,6 +115,8 @@ class LabellingVisit(msgspec.Struct, frozen=True):
     # The expected benefit to the fleet. Only the ratio of two scores has a meaning.
     score: float
     reason: str
+    # The requests that `protoblend site label-requests` prints there. Needs feature level 5.
+    open_request_count: int = 0
 
 
 class UnreliableSite(msgspec.Struct, frozen=True):

@@ -35,6 +35,8 @@ ERROR_TAG = STATUS_TAG_PREFIX + "error"
 SCORES_TAG = STATUS_TAG_PREFIX + "scores"
 # "ok", or why the site's counts are unreliable, such as "uncalibrated", "moved" or "stuck".
 STATUS_TAG = STATUS_TAG_PREFIX + "status"
+# The number of the site's open label requests. Absent without any.
+REQUESTS_TAG = STATUS_TAG_PREFIX + "requests"
 
 # The first algorithm version whose rounds accept an unlabelled mean.
 _UNLABELLED_MEAN_VERSION = 2

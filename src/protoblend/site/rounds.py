@@ -10,10 +10,11 @@ from collections.abc import Mapping
 import msgspec
 
 from protoblend.protocol.blends import Blend, request_compact_blend
+from protoblend.protocol.limits import MAX_TAG_COUNT
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.score_updates import keep_published_scores
 from protoblend.protocol.spaces import SpaceDefinition
-from protoblend.protocol.uploads import MODE_TAG, STATUS_TAG, Upload, create_upload
+from protoblend.protocol.uploads import MODE_TAG, REQUESTS_TAG, STATUS_TAG, Upload, create_upload
 from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
 from protoblend.site.client.outcomes import RoundResult
 from protoblend.site.client.tokens import TokenSource, read_token
@@ -114,7 +115,11 @@ class RoundRunner:
             upload = msgspec.structs.replace(upload, tags=upload.tags | tags)
         if self._client.schedule.has_conflicting_upload:
             upload = msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
-        return request_compact_blend(upload, self._client.last_blend)
+        upload = request_compact_blend(upload, self._client.last_blend)
+        if len(upload.tags) < MAX_TAG_COUNT and (count := self._state.count_open_requests()):
+            tags = dict(sorted((upload.tags | {REQUESTS_TAG: str(count)}).items()))
+            upload = msgspec.structs.replace(upload, tags=tags)
+        return upload
 
     async def _fetch_missed_blend(self, timeout_seconds: float) -> None:
         if self._may_have_missed_blend:

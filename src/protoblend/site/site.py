@@ -20,6 +20,7 @@ from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer
 from protoblend.site.encoder import FeatureEncoder, convert_features
 from protoblend.site.errors import raise_problems_as_value_errors
+from protoblend.site.label_requests import LabelRequest
 from protoblend.site.labels import (
     DEFAULT_MAX_HOLD_SECONDS,
     LabelResult,
@@ -32,6 +33,7 @@ from protoblend.site.onnx_encoder import load_encoder
 from protoblend.site.rounds import RoundRunner
 from protoblend.site.state.maintenance import run_maintenance
 from protoblend.site.state.migration import remove_learned_rows
+from protoblend.site.state.open_requests import RequestQuery
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
 
@@ -200,6 +202,14 @@ class Site:
         """
         periods = create_periods(times, labels, end_times, max_hold_seconds, source, replace)
         return self._state.add_labels(periods)
+
+    def get_label_requests(self, count: int | None = None) -> list[LabelRequest]:
+        """Return the recorded periods whose true counts would teach the most, in order of time.
+
+        Without `count`, these are the open requests, which are worth asking. Pass the answers to
+        `add_labels`, with each request's `start` and `end`. Raises `StateError`.
+        """
+        return self._state.issue_requests(RequestQuery(count)).requests
 
     def add_unlabelled_rows(self, features: ArrayLike, times: ArrayLike | None = None) -> None:
         """Adapt to unlabelled rows without counting them, as a site must before its first blend."""

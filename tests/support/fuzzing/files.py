@@ -1,6 +1,7 @@
 """Fuzz targets for the files that users supply, and for a site's state."""
 
 import contextlib
+import functools
 import io
 import os
 import tempfile
@@ -41,7 +42,7 @@ from protoblend.site.errors import StateError
 from protoblend.site.labels import LabelResult, create_periods
 from protoblend.site.onnx_encoder import OnnxEncoder, load_encoder
 from protoblend.site.spaces import apply_plan, plan_space
-from protoblend.site.state import label_import, record_log, row_history
+from protoblend.site.state import label_import, open_requests, record_log, remote_calls, row_history
 from protoblend.site.state.store import SiteStore
 from tests.support.fleet_files import create_fleet_arrays
 from tests.support.fuzzing.target import Target
@@ -193,17 +194,21 @@ def create_row_history_target():
     return Target([seed], check_row_history, 200)
 
 
-def check_label_request(content):
-    """Any request gets a result, and leaves a state that opens."""
+def check_remote_call(prefix, result_type, content):
+    """Any call gets a result, and leaves a state that opens."""
     with tempfile.TemporaryDirectory() as directory:
-        (path := Path(directory, "labels-1.request")).write_bytes(content)
+        (path := Path(directory, f"{prefix}-1.request")).write_bytes(content)
         with SiteStore(directory) as store:
             store.set_encoder(create_encoder(3))
             store.row_history.add_rows(np.eye(3, dtype=np.float32), np.arange(3.0))
-            label_import.answer_request(path, lambda item: label_import.import_labels(store, item))
+            remote_calls.answer_call(
+                path,
+                functools.partial(label_import.import_labels, store),
+                functools.partial(open_requests.issue_requests, store),
+            )
             store.import_records(dict(store.export_records()))
         result = path.with_suffix(".result").read_bytes()
-    return isinstance(msgspec.msgpack.decode(result, type=LabelResult | str), LabelResult)
+    return isinstance(msgspec.msgpack.decode(result, type=result_type | str), result_type)
 
 
 def create_definition_target():
@@ -310,7 +315,14 @@ TARGETS = {
     "agent-input": Target(AGENT_INPUTS, check_agent_input),
     "site-state": create_site_state_target(),
     "label-file": Target(LABEL_FILES, check_label_file, 500),
-    "label-request": Target([LABEL_REQUEST], check_label_request, 200),
+    "label-request": Target(
+        [LABEL_REQUEST], functools.partial(check_remote_call, "labels", LabelResult), 200
+    ),
+    "request-query": Target(
+        [msgspec.msgpack.encode(open_requests.RequestQuery(4))],
+        functools.partial(check_remote_call, "query", open_requests.RequestList),
+        100,
+    ),
     "space-definition": create_definition_target(),
     "row-history": create_row_history_target(),
     "site-list": Target([SITE_LIST], check_site_list, 500),

@@ -14,7 +14,7 @@ import pytest
 from protoblend import Site, create_encoder
 from protoblend.protocol.errors import ProblemError
 from protoblend.site.labels import create_periods
-from protoblend.site.state.label_import import submit_request
+from protoblend.site.state.remote_calls import submit_labels
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN
@@ -152,7 +152,7 @@ async def test_nothing_confirmed_depends_on_the_periodic_sync(
         if operation == "add_labels":
             site.add_labels(*periods)
         elif operation == "import":
-            assert submit_request(site.state_directory, create_periods(*periods, 900))
+            assert submit_labels(site.state_directory, create_periods(*periods, 900))
         else:
             site.add_samples(rows, 9 * [1], TIMES[:9], save=operation != "upload")
         if operation == "upload":

@@ -74,6 +74,8 @@ class SiteContent:
         # The int64 digests of the samples that unmerged logs have had. They outlast a reset.
         self.merged_digests = b""
         self.label_table = LabelTable()
+        # The starts of the label requests that were handed out, the newest first.
+        self.requested_starts: list[float] = []
         # See `RowHistory.expire_rows`.
         self.row_arrival_times: dict[int, float] = {}
         # The records of each prefix at its last checkpoint. The next save renews an absent one.
@@ -126,6 +128,7 @@ class SiteContent:
             ),
             "label_spans": self.label_table.latest_spans or None,
             "row_arrival_times": self.row_arrival_times or None,
+            "requested_starts": self.requested_starts or None,
             "feature_names": self.settings.feature_names,
             "outbox": (
                 msgspec.structs.replace(self.outbox, pending=None),
@@ -170,6 +173,7 @@ class SiteContent:
             self.settings.definitions = space.definitions
             self.settings.applied_plan = space.applied_plan
         self.row_arrival_times = decode_value("row_arrival_times", dict[int, float]) or {}
+        self.requested_starts = decode_value("requested_starts", list[float]) or []
         # Version 0.2 stored the upload whole.
         self.upload = decode_value("upload", Upload)
         if fields := decode_value("upload_fields", Upload):

@@ -1,37 +1,24 @@
-"""Applies periods of labels to a site's recorded rows, also on behalf of another process.
+"""Applies periods of labels to a site's recorded rows."""
 
-Only the holder of the directory's lock may change the state. Any other process writes a request
-file, which the holder replaces with a result file.
-"""
-
-import contextlib
-import glob
 import logging
 import math
-import os
 import time
-from collections.abc import Callable
-from pathlib import Path
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.runtime.files import write_file
 from protoblend.site.errors import StateError
+from protoblend.site.label_requests import PERIOD_SECONDS
 from protoblend.site.labels import (
     NO_LABEL,
     LabelPeriods,
     LabelResult,
     find_periods,
 )
-from protoblend.site.state.directory_lock import DirectoryLockedError
 from protoblend.site.state.label_join import derive_samples, join_samples
 from protoblend.site.state.row_history import RETENTION_SECONDS
 from protoblend.site.state.store import SiteStore
-
-RESULT_TIMEOUT_SECONDS = 60.0
-_RESULT_POLL_SECONDS = 0.1
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -45,6 +32,10 @@ def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
         )
     if labels.is_wall_clock and not store.settings.has_naive_times:
         raise ValueError("the times of the sensor's rows need no zone; leave out --row-time-zone")
+    requested = {(start, start + PERIOD_SECONDS) for start in store.requested_starts}
+    if labels.periods and requested.issuperset(labels.periods):
+        # A file of answers is no new version of the earlier answers that had the same path.
+        labels = msgspec.structs.replace(labels, clears_gaps=False)
     label_count = len(labels.labels) - labels.labels.count(NO_LABEL)
     try:
         store.expire_rows()
@@ -141,58 +132,3 @@ def _find_week_start(labels: LabelPeriods, times: NDArray[np.float64]) -> float:
     # A row that is far ahead of both the clock and the labels has a wrong time.
     max_time = max([time.time(), *(end for _, end in labels.periods[-1:])]) + RETENTION_SECONDS
     return float(times[times < max_time].max(initial=-math.inf)) - RETENTION_SECONDS
-
-
-def submit_request(directory: Path, labels: LabelPeriods) -> LabelResult | None:
-    """Import and save `labels`, here or in the site that holds `directory`. Raises `StateError`.
-
-    Returns None if that site does not answer in time. The request then stays for it.
-    """
-    for path in directory.glob("labels-*.result"):
-        with contextlib.suppress(FileNotFoundError):
-            if abs(time.time() - path.stat().st_mtime) > RESULT_TIMEOUT_SECONDS:
-                path.unlink()
-    result_path = directory / f"labels-{time.time_ns()}-{os.getpid()}.result"
-    write_file(result_path.with_suffix(".request"), msgspec.msgpack.encode(labels))
-    deadline = time.monotonic() + RESULT_TIMEOUT_SECONDS
-    while not result_path.exists():
-        if time.monotonic() > deadline:
-            return None
-        try:
-            _answer_without_site(directory)
-        except DirectoryLockedError:
-            time.sleep(_RESULT_POLL_SECONDS)
-    result: LabelResult | str = msgspec.msgpack.Decoder(LabelResult | str).decode(
-        result_path.read_bytes()
-    )
-    result_path.unlink()
-    if isinstance(result, str):
-        raise StateError(result)
-    return result
-
-
-def list_requests(directory: Path) -> list[Path]:
-    """A directory that cannot be read has none."""
-    return [directory / name for name in sorted(glob.glob("labels-*.request", root_dir=directory))]
-
-
-def answer_request(path: Path, add_labels: Callable[[LabelPeriods], LabelResult]) -> None:
-    """Raises `OSError`. After a crash the request is answered again, which changes nothing."""
-    result: LabelResult | str
-    try:
-        result = add_labels(msgspec.msgpack.decode(path.read_bytes(), type=LabelPeriods))
-    except (ValueError, StateError) as error:
-        result = str(error)
-    path.unlink()
-    write_file(path.with_suffix(".result"), msgspec.msgpack.encode(result))
-
-
-def _answer_without_site(directory: Path) -> None:
-    def add_labels(labels: LabelPeriods) -> LabelResult:
-        result = import_labels(store, labels)
-        store.save()
-        return result
-
-    with SiteStore(directory, is_temporary=True) as store:
-        for path in list_requests(directory):
-            answer_request(path, add_labels)

@@ -1,10 +1,10 @@
-"""A site's schedule: its periodic writes, and its polls for labels from other processes."""
+"""A site's schedule: its periodic writes, and its polls for calls from other processes."""
 
 import asyncio
 import logging
 from pathlib import Path
 
-from protoblend.site.state.label_import import answer_request, list_requests
+from protoblend.site.state.remote_calls import answer_call, list_calls
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
 
@@ -60,18 +60,20 @@ async def _write_rows(state: SavedModel, store: SiteStore) -> None:
 
 
 async def _poll_directory(state: SavedModel, store: SiteStore) -> None:
-    def find_requests() -> list[Path]:
+    def find_calls() -> list[Path]:
         state.detect_replacement()
-        # Requests for the other state are answered by their senders.
-        return [] if store.is_replaced else list_requests(store.directory)
+        # Calls for the other state are answered by their senders.
+        return [] if store.is_replaced else list_calls(store.directory)
 
     failed_paths: set[Path] = set()
     while not store.is_replaced:
-        for path in await asyncio.to_thread(find_requests):
+        for path in await asyncio.to_thread(find_calls):
             try:
                 if path not in failed_paths:
-                    await asyncio.to_thread(answer_request, path, state.add_labels)
+                    await asyncio.to_thread(
+                        answer_call, path, state.add_labels, state.issue_requests
+                    )
             except OSError as error:
-                _logger.error("cannot answer the label request %s: %s", path, error)
+                _logger.error("cannot answer the call %s: %s", path, error)
                 failed_paths.add(path)
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -73,6 +73,8 @@ class RowHistory:
         # Whether the file has the rows of an earlier model, whose successor is not saved yet.
         self._is_file_obsolete = False
         self._last_interval: int | None = None
+        # The rows that this instance has kept.
+        self.added_count = 0
         self._live_rows = LiveRowTracker()
         # Each row and, if it is live, the time from which the clock has advanced to it.
         self._pending_rows: list[tuple[_Row, float | None]] = []
@@ -98,6 +100,7 @@ class RowHistory:
                 if is_repeat or self._get_interval(seconds) == self._last_interval:
                     continue
                 self._last_interval = self._get_interval(seconds)
+                self.added_count += 1
                 row = _Row(seconds, features.astype("<f4"))
                 self._pending_rows.append((row, self._live_rows.advance_time(seconds, now)))
             if len(self._pending_rows) > self._max_pending_count:
@@ -132,6 +135,20 @@ class RowHistory:
         """Return the times of all rows, in ascending order."""
         self.write_rows()
         return np.sort(np.fromiter((row.time for row in self._read_slots(None)), np.float64))
+
+    def scan_times(self) -> NDArray[np.float64]:
+        """Like `read_times`, but far quicker, because the result may have times of torn slots."""
+        self.write_rows()
+        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+            if not self._is_file_obsolete and file.read(_HEADER.size) == self._header:
+                times = np.concatenate([times for _, times in self._scan_slots(file.fileno())])
+                return np.sort(times[np.isfinite(times)])
+        return np.empty(0)
+
+    def read_unambiguous_rows(self, times: NDArray[np.float64]) -> Iterator[NDArray[np.float32]]:
+        """Yield the features of those rows at `times` that a label can match."""
+        rows = (x for x in self._read_slots(map(self._get_interval, times)) if not x.is_ambiguous)
+        return (features for _, features in self._select_columns(rows))
 
     def read_rows(self, times: NDArray[np.float64]) -> Iterator[tuple[float, NDArray[np.float32]]]:
         """Yield the time and the features of the rows at `times`, which `read_times` returned."""

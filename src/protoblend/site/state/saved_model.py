@@ -21,6 +21,12 @@ from protoblend.site.errors import StateError
 from protoblend.site.labels import LabelPeriods, LabelResult
 from protoblend.site.model import SiteModel
 from protoblend.site.state.label_import import import_labels
+from protoblend.site.state.open_requests import (
+    OpenRequestCounter,
+    RequestList,
+    RequestQuery,
+    issue_requests,
+)
 from protoblend.site.state.store import SiteStore
 
 _logger = logging.getLogger("protoblend.site")
@@ -37,6 +43,7 @@ class SavedModel:
         # The `correction_count` of the last upload that was built, and that entered the outbox.
         self._built_corrections: int | None = None
         self._sent_corrections: int | None = None
+        self._request_counter = OpenRequestCounter()
         self._create_locks()
         # A thread that held a lock does not exist in a forked process, which may still count.
         register_fork_handler(self, SavedModel._create_locks)
@@ -136,6 +143,23 @@ class SavedModel:
                 model.fit()
             self.save()
         return result
+
+    def issue_requests(self, query: RequestQuery) -> RequestList:
+        """Raises `StateError` if the rows cannot be read. A failure to save is logged."""
+        self._store.validate_process()
+        with self._disk_lock:
+            result = issue_requests(self._store, query)
+            with contextlib.suppress(StateError):
+                self.save()
+        return result
+
+    def count_open_requests(self) -> int:
+        """Return 0 if only labelled rows may affect an upload."""
+        with self._disk_lock:
+            with self.lock_model() as model:
+                if not model.shares_unlabelled_mean:
+                    return 0
+            return self._request_counter.count_requests(self._store)
 
     def build_upload(self, tags: Mapping[str, str]) -> Upload:
         """Return the current prototypes or, if they cannot be saved, the last published ones."""

@@ -10,7 +10,7 @@ from protoblend import StateError, create_encoder
 from protoblend.cli.main import create_app
 from protoblend.site.labels import create_periods
 from protoblend.site.onnx_encoder import OnnxEncoder
-from protoblend.site.state.label_import import submit_request
+from protoblend.site.state.remote_calls import submit_labels
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows
 from tests.support.onnx_models import build_model
@@ -39,7 +39,7 @@ async def test_custom_encoder_reopens_after_commands_without_it(create_site, tmp
     with create_site(encoder=LogarithmEncoder()) as site:
         site.add_samples(FEATURES[:18], LABELS[:18])
         site.add_unlabelled_rows(FEATURES[18:], np.arange(9))
-    assert submit_request(tmp_path, create_periods([0], [2], [9], 900)).changed_sample_count == 9
+    assert submit_labels(tmp_path, create_periods([0], [2], [9], 900)).changed_sample_count == 9
     reset_site(tmp_path, "--keep-labels")
     site = create_site(encoder=LogarithmEncoder(space))
     assert (site.space, site.predict(FEATURES).tolist()) == (space, LABELS.tolist())

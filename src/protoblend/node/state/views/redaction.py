@@ -11,7 +11,9 @@ import msgspec
 from protoblend.node.state.views.dashboard.messages import FleetStatus, HeatMap
 from protoblend.protocol.admin import SiteExplanation
 from protoblend.protocol.reports import MIN_ANONYMOUS_SITE_COUNT, FleetReport
-from protoblend.protocol.uploads import SCORES_TAG
+from protoblend.protocol.uploads import REQUESTS_TAG, SCORES_TAG
+
+_LABEL_TAGS = REQUESTS_TAG, SCORES_TAG
 
 
 def redact_explanation(explanation: SiteExplanation) -> SiteExplanation:
@@ -22,7 +24,7 @@ def redact_explanation(explanation: SiteExplanation) -> SiteExplanation:
         receipts=[msgspec.structs.replace(item, digest="") for item in explanation.receipts],
         strategy=explanation.strategy,
         space=explanation.space,
-        tags={name: value for name, value in explanation.tags.items() if name != SCORES_TAG},
+        tags={name: value for name, value in explanation.tags.items() if name not in _LABEL_TAGS},
         is_redacted=True,
     )
 
@@ -48,7 +50,9 @@ def redact_fleet(status: FleetStatus) -> FleetStatus:
 def redact_report(report: FleetReport) -> FleetReport:
     """Visits lose their order too, which is by the number of labelled counts."""
     visits = [
-        msgspec.structs.replace(visit, counts=(), score=0.0, reason="It needs labels")
+        msgspec.structs.replace(
+            visit, counts=(), score=0.0, reason="It needs labels", open_request_count=0
+        )
         for visit in sorted(report.labelling_visits, key=lambda visit: visit.site_id)
     ]
     return msgspec.structs.replace(report, labelling_visits=visits)

@@ -96,4 +96,7 @@ def summarize_round(
     if feature_level >= FEATURE_LEVEL_0_4_0:
         groups = GainEstimator(table, group_sites(table)[1]).list_label_groups()
         shortlists = msgspec.structs.replace(shortlists, label_groups=groups, revision=revision)
+    else:
+        visits = [msgspec.structs.replace(item, open_request_count=0) for item in shortlists.visits]
+        shortlists = msgspec.structs.replace(shortlists, visits=visits)
     return RecordReport(period=period, shortlists=shortlists)

@@ -1,7 +1,8 @@
-"""Lists the sites where a labelling visit would help the fleet most.
+"""Lists the sites whose labels would help the fleet most.
 
 Each visit goes to the cohort with the most sites that need labels for each site that has them, and
-there to the site with the fewest labelled counts. journal/labelling-rule.md has the measurements.
+there to the site with the fewest labelled counts. Sites with open label requests come first,
+because answering those needs no staged visit. journal/labelling-rule.md has the measurements.
 """
 
 import numpy as np
@@ -37,6 +38,8 @@ def plan_visits(table: SiteTable) -> list[LabellingVisit]:
     expected = _estimate_counts(table, rows, labelled)
     label_counts = np.bitwise_count(labelled & expected)
     needs_labels = 2 * label_counts < np.bitwise_count(expected)
+    request_counts = table.scores["open_request_count"][rows] * ~is_moved
+    ranks = label_counts + CLASS_COUNT * (request_counts == 0)
     groups = _group_sites(table, rows)
     site_counts = np.bincount(groups)
     initial_counts = np.bincount(groups[~needs_labels], minlength=len(site_counts))
@@ -47,7 +50,7 @@ def plan_visits(table: SiteTable) -> list[LabellingVisit]:
         scores = (site_counts - labelled_counts) / (labelled_counts + 1)
         group = int(scores.argmax())
         candidates = np.flatnonzero(needs_labels & (groups == group))
-        index = candidates[label_counts[candidates].argmin()]
+        index = candidates[ranks[candidates].argmin()]
         # A node does not know a room's capacity. Stopping at the highest count that the fleet has
         # labelled would leave the counts above it unlabelled for ever.
         missing = ~int(labelled[index])
@@ -60,6 +63,7 @@ def plan_visits(table: SiteTable) -> list[LabellingVisit]:
                 score=round(float(scores[group]), 3),
                 reason=f"{'Its device was moved' if is_moved[index] else state}. Labelled sites in "
                 f"its cohort: {initial_counts[group]:,} of {site_counts[group]:,}",
+                open_request_count=int(request_counts[index]),
             )
         )
         needs_labels[index] = False

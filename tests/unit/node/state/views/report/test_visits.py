@@ -44,3 +44,11 @@ def test_excluded_silent_and_faulty_sites_are_not_visited_but_a_moved_one_is():
     table.sites.is_excluded[0] = True
     assert [visit.room_type for visit in plan_visits(table)] == ["moved"]
     assert plan_visits(create_table([])) == []
+
+
+def test_sites_with_open_requests_come_first_in_their_cohort():
+    uploads = [create_site_upload("bus", requests=text) for text in ("0", "-1", "999", "x", "4.0")]
+    uploads += [create_site_upload("bus", [0], requests=3)]
+    visits = plan_visits(create_table(uploads))
+    assert (visits[0].site_id, visits[0].open_request_count) == ("site-0005", 3)
+    assert [visit.open_request_count for visit in visits[1:]] == [0] * 5

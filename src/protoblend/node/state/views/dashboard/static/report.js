@@ -185,7 +185,7 @@ function createVerdict(cohort) {
 function renderVisits({ labelling_visits }) {
   // A viewer gets neither the counts nor the order.
   const isRanked = labelling_visits.some(({ counts }) => counts.length);
-  const selectColumns = (cells) => (isRanked ? cells : [cells[1], ...cells.slice(3)]);
+  const selectColumns = (cells) => (isRanked ? cells : [cells[1], ...cells.slice(4)]);
   const rows = labelling_visits.map((visit, index) =>
     createRow(
       visit.site_id,
@@ -193,12 +193,13 @@ function renderVisits({ labelling_visits }) {
         index + 1,
         createSiteLink(visit.site_id),
         createElement("b", { class: "counts" }, formatRanges(visit.counts)),
+        visit.open_request_count ?? 0,
         createCohortLabel(visit),
         createElement("span", { class: "reason" }, visit.reason),
       ]),
     ),
   );
-  const headings = selectColumns(["Rank", "Site", "Counts to label", "Cohort", "Why"]);
+  const headings = selectColumns(["Rank", "Site", "Counts to label", "Open requests", "Cohort", "Why"]);
   const table = createTable(headings, rows);
   setContent("visits", rows.length ? table : createPlaceholder("No labelling visit is suggested."));
 }

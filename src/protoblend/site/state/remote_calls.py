@@ -1,0 +1,110 @@
+"""Calls from a command to the process that holds a site's state directory.
+
+Only the holder of the directory's lock may change the state. Any other process writes a request
+file, which the holder replaces with a result file.
+"""
+
+import contextlib
+import glob
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from protoblend.runtime.files import write_file
+from protoblend.site.errors import StateError
+from protoblend.site.labels import LabelPeriods, LabelResult
+from protoblend.site.state.directory_lock import DirectoryLockedError
+from protoblend.site.state.label_import import import_labels
+from protoblend.site.state.open_requests import RequestList, RequestQuery, issue_requests
+from protoblend.site.state.store import SiteStore
+
+RESULT_TIMEOUT_SECONDS = 60.0
+_RESULT_POLL_SECONDS = 0.1
+# The files' prefixes. An agent of version 0.3.1 answers the first kind, and ignores the second.
+_LABELS_PREFIX, _QUERY_PREFIX = "labels-", "query-"
+
+_Result = TypeVar("_Result")
+
+
+def submit_labels(directory: Path, labels: LabelPeriods) -> LabelResult | None:
+    """Import and save `labels`, here or in the site that holds `directory`. Raises `StateError`.
+
+    Returns None if that site does not answer in time. The labels then stay queued for it.
+    """
+    return _wait_for_result(_write_call(directory, _LABELS_PREFIX, labels), LabelResult)
+
+
+def submit_query(directory: Path, query: RequestQuery) -> RequestList | None:
+    """Like `submit_labels`, but a query without an answer is withdrawn."""
+    path = _write_call(directory, _QUERY_PREFIX, query)
+    try:
+        return _wait_for_result(path, RequestList)
+    finally:
+        path.unlink(missing_ok=True)
+
+
+def list_calls(directory: Path) -> list[Path]:
+    """A directory that cannot be read has none."""
+    return [directory / name for name in sorted(glob.glob("*-*.request", root_dir=directory))]
+
+
+def answer_call(
+    path: Path,
+    add_labels: Callable[[LabelPeriods], LabelResult],
+    list_requests: Callable[[RequestQuery], RequestList],
+) -> None:
+    """Raises `OSError`. After a crash the call is answered again, which changes nothing."""
+    result: LabelResult | RequestList | str
+    try:
+        if path.name.startswith(_QUERY_PREFIX):
+            result = list_requests(msgspec.msgpack.decode(path.read_bytes(), type=RequestQuery))
+        else:
+            result = add_labels(msgspec.msgpack.decode(path.read_bytes(), type=LabelPeriods))
+    except (ValueError, StateError) as error:
+        result = str(error)
+    path.unlink()
+    write_file(path.with_suffix(".result"), msgspec.msgpack.encode(result))
+
+
+def _write_call(directory: Path, prefix: str, argument: LabelPeriods | RequestQuery) -> Path:
+    for path in directory.glob(f"{prefix}*.result"):
+        with contextlib.suppress(FileNotFoundError):
+            if abs(time.time() - path.stat().st_mtime) > RESULT_TIMEOUT_SECONDS:
+                path.unlink()
+    path = directory / f"{prefix}{time.time_ns()}-{os.getpid()}.request"
+    write_file(path, msgspec.msgpack.encode(argument))
+    return path
+
+
+def _wait_for_result(path: Path, result_type: type[_Result]) -> _Result | None:
+    result_path, deadline = path.with_suffix(".result"), time.monotonic() + RESULT_TIMEOUT_SECONDS
+    while not result_path.exists():
+        if time.monotonic() > deadline:
+            return None
+        try:
+            _answer_without_site(path.parent)
+        except DirectoryLockedError:
+            time.sleep(_RESULT_POLL_SECONDS)
+    result = msgspec.msgpack.decode(result_path.read_bytes())
+    result_path.unlink()
+    if isinstance(result, str):
+        raise StateError(result)
+    return msgspec.convert(result, result_type)
+
+
+def _answer_without_site(directory: Path) -> None:
+    def save_state(result: _Result) -> _Result:
+        store.save()
+        return result
+
+    with SiteStore(directory, is_temporary=True) as store:
+        for path in list_calls(directory):
+            answer_call(
+                path,
+                lambda labels: save_state(import_labels(store, labels)),
+                lambda query: save_state(issue_requests(store, query)),
+            )
