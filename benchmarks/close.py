@@ -23,23 +23,23 @@ import msgspec
 import uvloop
 
 from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, verify_version_once
-from protoblend.node.ipc import messages
-from protoblend.node.ipc.process import configure_process
-from protoblend.node.state.access.authentication import SiteCredential
-from protoblend.node.state.delivery.blend_source import BlendSource
-from protoblend.node.state.delivery.long_poll import Delivery
+from protoblend.delivery.blend_source import BlendSource
+from protoblend.delivery.long_poll import Delivery
 from protoblend.node.state.front_ends import FrontEnd
-from protoblend.node.state.metrics import Metrics
-from protoblend.node.state.rounds.index import convert_columns, merge_indexes
-from protoblend.node.state.rounds.inputs import RoundInputs
-from protoblend.node.state.rounds.owners import Owners
-from protoblend.node.state.rounds.pool import ComputePool
-from protoblend.node.state.rounds.scheduler import Scheduler
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import decode_canonical, encode_canonical
+from protoblend.rounds.index import convert_columns, merge_indexes
+from protoblend.rounds.inputs import RoundInputs
+from protoblend.rounds.owners import Owners
+from protoblend.rounds.pool import ComputePool
+from protoblend.rounds.scheduler import Scheduler
 from protoblend.runtime.tasks import Signal, run_periodically, spawn_task
+from protoblend.serving.access.authentication import SiteCredential
+from protoblend.serving.ipc import messages
+from protoblend.serving.ipc.process import configure_process
+from protoblend.serving.metrics import Metrics
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 
 ALGORITHM_VERSION = max(SUPPORTED_ALGORITHM_VERSIONS)

@@ -14,10 +14,10 @@ from pathlib import Path
 
 import msgspec
 
-from protoblend.commit_log.record.chain import Chain, Position
-from protoblend.commit_log.record.entries import classify_entry
-from protoblend.commit_log.record.files import RecordFiles
-from protoblend.commit_log.record.rules import CommitRecord, RecordMessage
+from protoblend.control.log.record.chain import Chain, Position
+from protoblend.control.log.record.entries import classify_entry
+from protoblend.control.log.record.files import RecordFiles
+from protoblend.control.log.record.rules import CommitRecord, RecordMessage
 
 NAMES = "abc"
 BATCH_COUNT = 200

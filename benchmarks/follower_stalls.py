@@ -14,15 +14,15 @@ from unittest.mock import AsyncMock
 
 import uvloop
 
-from protoblend.commit_log import commands
-from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.interface import Checkpoint, CompactedError, LogPage
-from protoblend.commit_log.registry import SiteRecord
-from protoblend.commit_log.snapshots import encode_state
-from protoblend.commit_log.voters import Membership
-from protoblend.node.ipc.process import configure_process
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.log.interface import Checkpoint, CompactedError, LogPage
+from protoblend.control.state import commands
+from protoblend.control.state.initial_state import create_initial_state
+from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.rounds import RoundSettings
-from protoblend.replication.follower import LogFollower
+from protoblend.replication.voters import Membership
+from protoblend.serving.ipc.process import configure_process
 
 BATCH_SIZE = 256
 PAGE_SIZE = 200

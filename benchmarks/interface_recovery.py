@@ -19,9 +19,9 @@ from interface_support import (
 )
 from node_usage import NodeUsage
 
-from protoblend.commit_log.snapshots import decode_state, encode_state
-from protoblend.commit_log.state import ClosedRound
 from protoblend.config.node import RESTORE_FILE, load_node_bundle
+from protoblend.control.state.machine import ClosedRound
+from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol.rounds import Manifest, RoundRecord
 from protoblend.protocol.uploads import (
     compute_digest,

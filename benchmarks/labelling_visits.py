@@ -20,7 +20,7 @@ from protoblend.evaluation.methods import SiteRunner
 from protoblend.evaluation.parallel import map_batches
 from protoblend.evaluation.runner import run_evaluation
 from protoblend.evaluation.sources import SiteData, SyntheticFleet
-from protoblend.node.state.views.report.visits import VISIT_COUNT, plan_visits
+from protoblend.reporting.report.visits import VISIT_COUNT, plan_visits
 from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.fleets.fleet import ROOM_TYPES
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS

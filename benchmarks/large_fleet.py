@@ -25,13 +25,13 @@ from upload_driver import ConnectionPool
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.membership.heartbeats import Heartbeat
+from protoblend.control.membership.heartbeats import Heartbeat
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.uploads import encode_upload
+from protoblend.replication.http_client import HttpClient
 from protoblend.replication.node_client import NodeClient
 
 CONCURRENT_REQUEST_COUNT = 400

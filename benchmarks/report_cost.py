@@ -13,21 +13,21 @@ from collections.abc import Awaitable, Callable
 import msgspec
 import numpy as np
 
-from protoblend.commit_log.commands import FEATURE_LEVEL
-from protoblend.commit_log.outcomes import (
+from protoblend.control.state.commands import FEATURE_LEVEL
+from protoblend.control.state.outcomes import (
     MAX_COHORT_COUNT,
     OutcomeHistory,
     Period,
     Shortlists,
     Tally,
 )
-from protoblend.node.state.views.dashboard.measurer import Measures
-from protoblend.node.state.views.dashboard.site_checks import MEASURE_COUNT
-from protoblend.node.state.views.dashboard.site_lists import SiteLists, merge_measures
-from protoblend.node.state.views.report.builder import build_report
-from protoblend.node.state.views.report.gauges import build_metrics
-from protoblend.node.state.views.report.recorder import summarize_round
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
+from protoblend.reporting.dashboard.measurer import Measures
+from protoblend.reporting.dashboard.site_checks import MEASURE_COUNT
+from protoblend.reporting.dashboard.site_lists import SiteLists, merge_measures
+from protoblend.reporting.report.builder import build_report
+from protoblend.reporting.report.gauges import build_metrics
+from protoblend.reporting.report.recorder import summarize_round
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 from tests.support.site_tables import MemoryCluster
 

@@ -19,13 +19,13 @@ import numpy as np
 
 from benchmarks.accuracy import day_fleets, wical
 from protoblend.aggregation import PreparedRound
-from protoblend.commit_log.commands import FEATURE_LEVEL_0_4_0
-from protoblend.commit_log.outcomes import OutcomeHistory
-from protoblend.node.state.views.report.builder import build_report
-from protoblend.node.state.views.report.recorder import summarize_round
+from protoblend.control.state.commands import FEATURE_LEVEL_0_4_0
+from protoblend.control.state.outcomes import OutcomeHistory
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.scores import NO_BLEND
 from protoblend.protocol.uploads import SCORES_TAG
+from protoblend.reporting.report.builder import build_report
+from protoblend.reporting.report.recorder import summarize_round
 from protoblend.simulation.fleets.scenarios import GENERATORS
 from protoblend.simulation.fleets.schedules import SCHEDULES, draw_day
 from protoblend.site.encoder import create_encoder

@@ -18,8 +18,8 @@ from pathlib import Path
 
 import msgspec
 
+from protoblend.control.archive import checkpointer
 from protoblend.protocol.rounds import RoundSettings
-from protoblend.replication import checkpointer
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 from tests.support.scripted import ScriptedCluster
 from tests.support.scripted_ingest import ScriptedIngest, create_content, enroll_sites

@@ -18,12 +18,12 @@ from pathlib import Path
 
 import uvloop
 
-from protoblend.commit_log.commands import decode_command
-from protoblend.commit_log.snapshots import decode_state, encode_state
-from protoblend.node.ipc.messages import UploadContent
-from protoblend.node.ipc.process import configure_process
+from protoblend.control.archive import checkpointer
+from protoblend.control.state.commands import decode_command
+from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol.uploads import compute_digest
-from protoblend.replication import checkpointer
+from protoblend.serving.ipc.messages import UploadContent
+from protoblend.serving.ipc.process import configure_process
 from tests.support.scripted import ScriptedCluster
 from tests.support.scripted_ingest import ScriptedIngest, enroll_sites
 

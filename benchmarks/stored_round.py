@@ -13,18 +13,18 @@ import time
 import msgspec
 import numpy as np
 
-from protoblend.commit_log import commands
-from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.commit_log.etcd_log import EtcdLog
-from protoblend.commit_log.http_client import HttpClient
-from protoblend.commit_log.interface import Checkpoint
-from protoblend.commit_log.registry import SiteRecord
-from protoblend.commit_log.snapshots import decode_state, encode_state
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.etcd.client import EtcdClient
+from protoblend.control.etcd.log import EtcdLog
+from protoblend.control.log.interface import Checkpoint
+from protoblend.control.state import commands
+from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import compute_digest, encode_canonical
-from protoblend.replication.follower import LogFollower
+from protoblend.replication.http_client import HttpClient
 from protoblend.simulation.synthetic_uploads import DIMENSION, SPACE, UploadRecipe, generate_upload
 from protoblend.storage.compression import compress_whole
 from protoblend.storage.parts import find_newest_checkpoint, split_payload

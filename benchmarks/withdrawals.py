@@ -12,13 +12,13 @@ from collections.abc import Callable
 from protoblend import SiteModel, create_encoder
 from protoblend.admin.backup.later_registry import Source, unite_withdrawals
 from protoblend.aggregation import PreparedRound
-from protoblend.commit_log import commands
-from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.snapshots import decode_state, encode_state
-from protoblend.commit_log.state import ClusterState
-from protoblend.commit_log.voters import Membership
+from protoblend.control.state import commands
+from protoblend.control.state.initial_state import create_initial_state
+from protoblend.control.state.machine import ClusterState
+from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.evaluation import SyntheticFleet
 from protoblend.protocol.rounds import RoundRecord, RoundSettings
+from protoblend.replication.voters import Membership
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
 _BATCH_SIZE = 5000

@@ -29,7 +29,7 @@ and up to 25 kB in a checkpoint. A node commits operators' changes one at a time
 sites always share a bucket, so concurrent ones through different nodes cost one more attempt. Below
 feature level 4, the state machine ignores the revision, as nodes of 0.3.0 do.
 
-**Checked** by `tests/unit/node/state/routes/test_concurrent_changes.py`. For each of 324 ordered pairs of
+**Checked** by `tests/unit/routes/test_concurrent_changes.py`. For each of 324 ordered pairs of
 requests, it holds the first between its check and its commit while the second runs on another node. The
 answers and the state must equal those of one serial order. That also found a second audit entry for a
 worker's removal, and a needless refusal of an aggregator's.

@@ -85,10 +85,10 @@ were taken before the comparison of the previous section was added.
 
 ## Corrections before the release
 
-An independent test found [unlike peers](bug-local-scale-admits-unlike-peer.md),
-[rejected healthy holders](bug-screening-rejects-healthy-holders.md),
-[errors across gaps](bug-gap-multiplies-tolerated-error.md) and
-[hidden peers](bug-empty-room-labels-hide-labelled-peers.md). After their fixes, both properties have the
+An independent test found [unlike peers](bugs/bug-local-scale-admits-unlike-peer.md),
+[rejected healthy holders](bugs/bug-screening-rejects-healthy-holders.md),
+[errors across gaps](bugs/bug-gap-multiplies-tolerated-error.md) and
+[hidden peers](bugs/bug-empty-room-labels-hide-labelled-peers.md). After their fixes, both properties have the
 counts above, and the demo's error is 1.951. No MAE rose in `deployment` (20 and 200 sites), `six_sites` or
 `faulty` (100 sites). CPU seconds for 4,000 typical uploads, alternately: 0.60, 0.66 and 0.59 before, and
 0.54, 0.66 and 0.54 after.
@@ -124,7 +124,7 @@ their standard errors over fleets. Sites count in order.
 | No comparison of curves if most types are small | -0.01 ± 0.01 | | | -0.05 ± 0.02 |
 | Other types join a few of the own type whatever their curves | 0.00 ± 0.01 | | | -0.06 ± 0.08 |
 
-So the loss of `multipath` is the price of [applying room types without a mean](bug-room-types-need-a-mean.md).
+So the loss of `multipath` is the price of [applying room types without a mean](bugs/bug-room-types-need-a-mean.md).
 Its sites have no unlabelled history, so no upload has a mean for the first 256 of the 300 test rows. Version 3
 ignores all tags until then. Most sites with a large loss hold only class 0, and their type has at most one site with
 occupied labels. Version 3 gives them the classes of other room types, and version 4 few classes or none. Single sites
@@ -138,8 +138,8 @@ which also keep other room types out, but it is within the noise.
 
 ## Left open
 
-- [Cells miss small cohorts](bug-cells-miss-small-cohorts.md).
+- [Cells miss small cohorts](bugs/bug-cells-miss-small-cohorts.md).
 - The feature weights and the widening of the cutoff still come from the whole space.
-- [An error below about five steps passes](bug-small-error-of-sole-holder-passes.md) in a class with one or two holders.
-- [Part of a sole holder's offset stays](bug-sole-holder-offset-stays.md).
-- A site whose mean is far from its type and near another is [taken for wrongly tagged](bug-right-tag-is-overruled.md).
+- [An error below about five steps passes](bugs/bug-small-error-of-sole-holder-passes.md) in a class with one or two holders.
+- [Part of a sole holder's offset stays](bugs/bug-sole-holder-offset-stays.md).
+- A site whose mean is far from its type and near another is [taken for wrongly tagged](bugs/bug-right-tag-is-overruled.md).

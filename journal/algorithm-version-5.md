@@ -3,7 +3,7 @@
 ## Problem
 
 Four known cases gave wrong or short blends in small cohorts where most sites had labelled only their empty
-room. Each had [several failed fixes](bug-second-search-admits-faulty-site.md), one for each search that could
+room. Each had [several failed fixes](bugs/bug-second-search-admits-faulty-site.md), one for each search that could
 admit the faulty site.
 
 `benchmarks/accuracy/small_cohorts.py` draws such cohorts at random, each once healthy and once with a holder
@@ -56,7 +56,7 @@ is itself well inside its range refuses rows outside one. The distant group keep
 
 ## Partly labelled sites beside empty rooms
 
-Two sites with the classes 0 to 2 gave each other an occupied class, so [neither searched again](bug-empty-rooms-shrink-distance-limit.md).
+Two sites with the classes 0 to 2 gave each other an occupied class, so [neither searched again](bugs/bug-empty-rooms-shrink-distance-limit.md).
 Now a site searches again if most of its nearest three peers hold only class 0 and its cohort has more classes.
 Searching again with the old fleet scale failed, because the two sites were each other's only neighbours. The
 second search therefore measures the scale without the empty rooms, and its blend counts only if it loses no class.
@@ -80,7 +80,7 @@ wrong if it is over 5 from the majority's curve.
 | **If most sites hold only class 0, the others are no peers** | 29 | 0 | 7,703 |
 | The same on 2,000 other fleets, where version 4 has 144 and 8,903 | 26 | 0 | 7,879 |
 
-The first rule passed the known case and only moved the errors, as [an earlier attempt](bug-second-search-admits-other-type.md)
+The first rule passed the known case and only moved the errors, as [an earlier attempt](bugs/bug-second-search-admits-other-type.md)
 had. The second costs such a site its occupied classes until it uploads a mean.
 
 ## Cost
@@ -96,10 +96,10 @@ and 0.90 after. The noise exceeds the cost, which is one more distance for each 
 
 | Case | The other fleet with the same bytes | What remains |
 |---|---|---|
-| [A small error of a sole holder](bug-small-error-of-sole-holder-passes.md) | A feature that saturates | It reaches no other class, and the class has the support of one peer |
-| [A sole holder's offset](bug-sole-holder-offset-stays.md) | A holder whose class 0 alone has another gain | Part of it is removed. Removing all raised the error on recordings |
-| [A sole holder's steep first step](bug-steep-sole-holder-is-rejected.md) | A wrong class 0 | That class is left out |
-| [A right tag that the mean refutes](bug-right-tag-is-overruled.md) | A wrong tag | The site gets the type of its signal, and affects no other site |
+| [A small error of a sole holder](bugs/bug-small-error-of-sole-holder-passes.md) | A feature that saturates | It reaches no other class, and the class has the support of one peer |
+| [A sole holder's offset](bugs/bug-sole-holder-offset-stays.md) | A holder whose class 0 alone has another gain | Part of it is removed. Removing all raised the error on recordings |
+| [A sole holder's steep first step](bugs/bug-steep-sole-holder-is-rejected.md) | A wrong class 0 | That class is left out |
+| [A right tag that the mean refutes](bugs/bug-right-tag-is-overruled.md) | A wrong tag | The site gets the type of its signal, and affects no other site |
 
 A cohort has no range without a room type, or with fewer than three holders of class 0. Version 4's screening alone
 applies there. Taking all sites without a room type for one cohort removed the 225 gross errors among 8,429 such

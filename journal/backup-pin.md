@@ -1,7 +1,7 @@
 # A backup pins retention, and can be streamed
 
 **Problem.** A backup copied the oldest round first, to stay ahead of retention. If retention overtook it, the file had a gap, and
-its restore reported those rounds as lost ([the bug](bug-expiry-during-backup.md)). A state can expire only its oldest rounds, so
+its restore reported those rounds as lost ([the bug](bugs/bug-expiry-during-backup.md)). A state can expire only its oldest rounds, so
 no bookkeeping afterwards could describe the gap.
 
 | Option | Verdict |

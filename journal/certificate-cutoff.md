@@ -29,5 +29,5 @@ The operator's commands apply the same rule. They used to send the admin token a
 node that had missed a rotation, which is indistinguishable from a thief. That now takes
 `--trust-outdated NAME`.
 
-**Not covered:** a site with [an older `ca.pem`](bug-new-site-trusts-replaced-key.md) that meets the thief
+**Not covered:** a site with [an older `ca.pem`](bugs/bug-new-site-trusts-replaced-key.md) that meets the thief
 before any real node, and certificates of another CA.

@@ -39,13 +39,13 @@ owner may be anyone.
 
 ## A certificate that was replaced by hand
 
-[No order of the directories](bug-restore-reinstalls-withdrawn-certificate.md) tells a restore which of two certificates is the later.
+[No order of the directories](bugs/bug-restore-reinstalls-withdrawn-certificate.md) tells a restore which of two certificates is the later.
 So `install` and `restore` now write the fingerprint of what they installed into the bundle. A different certificate there is a
 replacement, with the same effect as a recorded one. A replacement on the node's machine still changes no file that a restore reads.
 
 ## A node that dies during a rotation
 
-[Both earlier fixes](bug-dead-node-stalls-rotation.md) reacted to the first silence, which a restart also causes. A node that stays
+[Both earlier fixes](bugs/bug-dead-node-stalls-rotation.md) reacted to the first silence, which a restart also causes. A node that stays
 silent for 30 s now counts as one that was down at the start. That is what the repeated command did after the timeout of 180 s.
 At first, a node that fell silent just before it got its keys still stopped the command. A failed delivery now waits under the same rule.
 

@@ -6,9 +6,9 @@ Any one aggregator could close a round, by the first of three deadlines: the maj
 monotonic clock, and a measured deadline that limited the first to 5 s. Each had been added for one bug. Three
 cases stayed open:
 
-- [One fast monotonic clock](bug-fast-monotonic-clock-closes-early.md) closed a round of 600 s after 560 s.
-- [A corrected step](bug-corrected-step-delays-close.md) left `closes_at` a day late. Its fix had been reverted.
-- [A step during a full restart](bug-full-restart-after-step-closes-round.md) closed the round at once.
+- [One fast monotonic clock](bugs/bug-fast-monotonic-clock-closes-early.md) closed a round of 600 s after 560 s.
+- [A corrected step](bugs/bug-corrected-step-delays-close.md) left `closes_at` a day late. Its fix had been reverted.
+- [A step during a full restart](bugs/bug-full-restart-after-step-closes-round.md) closed the round at once.
 
 They have one cause: one node's evidence was enough.
 
@@ -62,13 +62,13 @@ round's first 0.1 s. After three misses it lowered its margin from 10 s to 7 s. 
 before the close, and polls for the next round every 10 ms. No moment has a larger margin, so the retries and the second
 margin are gone.
 
-**[An early close in a site's last poll](bug-early-close-in-last-poll.md).** The site guessed the time of the close
+**[An early close in a site's last poll](bugs/bug-early-close-in-last-poll.md).** The site guessed the time of the close
 from its own last answer, and a large fleet overrode that guess. The open round now states `seconds_since_close`. The
 first watch ends 45 s after the last answer in every fleet, and the site then counts from the stated time. A standby
 that leaves the watch unanswered also ends the allowance for a large fleet. In a fleet whose blends take over 5 s,
 this costs some sites a second watch: by calculation, half of them if blends take 20 s. That was not measured.
 
-**Tests.** `tests/unit/node/state/rounds/test_close_rule.py` runs the real clocks and heartbeats of up to five nodes in
+**Tests.** `tests/unit/rounds/test_close_rule.py` runs the real clocks and heartbeats of up to five nodes in
 simulated time. It replaces three files that scripted the internals of the old clock.
 
 ## A later bug: a starting node doubled one fast clock

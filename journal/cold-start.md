@@ -158,7 +158,7 @@ start with a million sites.
 
 ## A lost reference upload
 
-It still costs its round, though [from 0.3.1](bug-lost-reference-upload.md) only in its space.
+It still costs its round, though [from 0.3.1](bugs/bug-lost-reference-upload.md) only in its space.
 A record is lost only when every copy is gone, which is beyond what P1 promises.
 
 | Option | Verdict |

@@ -2,12 +2,12 @@
 
 **Problem.** etcd's files were the evidence of what was committed. About 1,400 lines parsed its write-ahead log and
 its database, asked for witnesses, and re-read entries in each Raft term. Seven bugs were still open, and one of them
-[gave a wrong answer](bug-damage-erases-last-vote.md): damage that erases a vote gives etcd two leaders in one term.
+[gave a wrong answer](bugs/bug-damage-erases-last-vote.md): damage that erases a vote gives etcd two leaders in one term.
 That entry shows that no rule which reads only etcd's files can prevent it.
 
 **Decision.** etcd proposes the order, and nothing else. Each node holds a chain of entries with a running SHA-256.
 An aggregator votes for an entry by fsyncing it, and a majority of votes confirms it.
-[Architecture](../docs/architecture.md#the-commit-log) has the rules, and `commit_log/record/rules.py` the code.
+[Architecture](../docs/architecture.md#the-commit-log) has the rules, and `control/log/record/rules.py` the code.
 
 ## Options
 
@@ -106,7 +106,7 @@ holds the third receipt. The test now waits for that checkpoint, and asserts tha
 The proof from two write-ahead logs is gone with their parser. Such a member answers nothing after a restart, so the
 evidence is now indirect. It follows no leader in six checks over about half a minute, while the log advances without
 it, its disk works, and its node gets an answer from the leader's etcd peer port. The last condition keeps
-[a member behind a cut link](bug-partial-cut-discards-healthy-member.md). A wrong verdict costs one rejoin.
+[a member behind a cut link](bugs/bug-partial-cut-discards-healthy-member.md). A wrong verdict costs one rejoin.
 
 ## The upgrade
 

@@ -23,7 +23,7 @@ segments and beside etcd's WAL, so restoring only one directory shows too.
 `chown -R` changes ctime, so on every node at once it looks like a restore of all. The rule for
 that case is the only one that needs everybody: if all answer and no counter is behind, all start.
 
-The decision is a pure function, `membership/guard.py`, of the reports that arrived after the disk
+The decision is a pure function, `control/membership/guard.py`, of the reports that arrived after the disk
 was read.
 
 ## Wrong guesses

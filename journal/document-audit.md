@@ -26,7 +26,7 @@ system could keep it. The verdicts come from reading the documents and the code,
 |---|---|
 | 12. Final answers | "Final" had two meanings: a refusal that would repeat, and one that rules out an earlier attempt. The API page now separates them |
 | 13. Clocks and versions | The guarantees name the restore as the exception. That a wrong clock could lower a version was [a bug](restored-round-numbers.md) |
-| 14. One monotonic clock closes a round | [An open bug](bug-fast-monotonic-clock-closes-early.md). The promise was at first weakened, and is restored below |
+| 14. One monotonic clock closes a round | [An open bug](bugs/bug-fast-monotonic-clock-closes-early.md). The promise was at first weakened, and is restored below |
 | 15. Single samples | Fixed in the system: [noise after a reset](reset-blocks.md), and `trains_locally` no longer trains |
 | 16. Old sites "keep working" | The changelog links that sentence to its exceptions |
 | 17. Answers without a quorum | All three places now agree with the API page |
@@ -52,21 +52,21 @@ A second audit read every change to the documents since 0.3.0, under the same ru
 
 | Restored, with a known issue and an expected failure | Why the weaker text did not stand |
 |---|---|
-| A minority of clocks cannot close a round early | The exception for [a fast monotonic clock](bug-fast-monotonic-clock-closes-early.md) was justified by cost. The architecture page describes a mechanism, so no two promises contradicted, and a majority of timers could keep this one |
-| `cluster restart` avoids a round's last 10 s | Only rounds of 10 s or less make that impossible, but the page excepted [those under 13 s](bug-restart-in-last-seconds.md). The command now keeps it, except in rounds just over 10 s |
-| An edited line replaces its earlier label, also one that 0.3.0 imported | The exception stood in the manual as well as in the known issues. It is now only a known issue. [No fix exists](bug-edited-correction-stays-released.md) while a repeated line must change nothing, because both have the same state and input |
+| A minority of clocks cannot close a round early | The exception for [a fast monotonic clock](bugs/bug-fast-monotonic-clock-closes-early.md) was justified by cost. The architecture page describes a mechanism, so no two promises contradicted, and a majority of timers could keep this one |
+| `cluster restart` avoids a round's last 10 s | Only rounds of 10 s or less make that impossible, but the page excepted [those under 13 s](bugs/bug-restart-in-last-seconds.md). The command now keeps it, except in rounds just over 10 s |
+| An edited line replaces its earlier label, also one that 0.3.0 imported | The exception stood in the manual as well as in the known issues. It is now only a known issue. [No fix exists](bugs/bug-edited-correction-stays-released.md) while a repeated line must change nothing, because both have the same state and input |
 
 | Stays as changed | Why |
 |---|---|
-| With a majority's disks stalled or failing, no round closes and admin changes get 503 | 0.3.0 promised only blends there, and that stays. A close or a revocation that only a minority has stored is undone if that minority is lost and the others restart, against P3 and the promise of revocations. [Blends after a restart](bug-stalled-majority-serves-no-blend.md) are a known issue |
-| A restore uses clocks | Its round number was contradiction 13. Two clusters that exchange no message have [no other order](bug-merge-ignores-later-rotation.md) for their changes, which the guarantees now say too |
-| A rejoin or a removal waits for a record's last possible holder | The same row promises that a node fetches all retained data before it votes. [Going on without it](bug-absent-holder-blocks-rejoin.md) could lose an upload |
+| With a majority's disks stalled or failing, no round closes and admin changes get 503 | 0.3.0 promised only blends there, and that stays. A close or a revocation that only a minority has stored is undone if that minority is lost and the others restart, against P3 and the promise of revocations. [Blends after a restart](bugs/bug-stalled-majority-serves-no-blend.md) are a known issue |
+| A restore uses clocks | Its round number was contradiction 13. Two clusters that exchange no message have [no other order](bugs/bug-merge-ignores-later-rotation.md) for their changes, which the guarantees now say too |
+| A rejoin or a removal waits for a record's last possible holder | The same row promises that a node fetches all retained data before it votes. [Going on without it](bugs/bug-absent-holder-blocks-rejoin.md) could lose an upload |
 | A restore can void retained blends | "Sites keep their blends" contradicted the promise that peers drop a withdrawn site |
-| `restore` does not recognize every old copy of the disks | [Such a copy equals a stopped cluster](bug-old-data-copies-count-as-current.md) |
+| `restore` does not recognize every old copy of the disks | [Such a copy equals a stopped cluster](bugs/bug-old-data-copies-count-as-current.md) |
 | Piped day numbers with few decimals, a cut last label in a file, and times that a clock passed twice | Each has the bytes of a valid input with another meaning. The first two are known issues |
-| A misspelled room type gets no blend | Matching it contradicted the brief: [a ship learned from shops](bug-similar-room-type.md) |
+| A misspelled room type gets no blend | Matching it contradicted the brief: [a ship learned from shops](bugs/bug-similar-room-type.md) |
 | A new site without names shares only with its like | Contradiction 20 |
-| The SDK accepts a certificate that has not started | A site cannot tell that from [its own slow clock](bug-slow-site-clock-stays-offline.md), which must not keep it offline. Replaced keys from a fast clock are a known issue |
+| The SDK accepts a certificate that has not started | A site cannot tell that from [its own slow clock](bugs/bug-slow-site-clock-stays-offline.md), which must not keep it offline. Replaced keys from a fast clock are a known issue |
 | A delta needs its digest; a token's connections are limited; a read-only bundle needs `new-cluster` | Costs of fixes, with upgrade steps. The API page of 0.3.0 already asked for the digest |
 
 The audit also removed a claim without evidence: the guarantees said that some fault tests had run with etcd 3.5, but

@@ -29,7 +29,7 @@ earlier rate counted copies that nobody had read. 4,000 sites send about 7 uploa
 
 ## With witnessed receipts
 
-392c1ad also [waits for witnesses](bug-damaged-wal-tail.md). The first command ran again, without a warm-up:
+392c1ad also [waits for witnesses](bugs/bug-damaged-wal-tail.md). The first command ran again, without a warm-up:
 
 | Uploads, offered a second | Receipts a second, 0.3.0 | After | Receipt p99 in ms, 0.3.0 | After |
 |---|---|---|---|---|

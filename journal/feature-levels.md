@@ -24,7 +24,7 @@ has run since this node started, and a rolling upgrade restarts every node. The 
 know: each writer has its own etcd keys, and compaction keeps the newest value of each. So the set
 is the voters, the nodes heard of, and the log's writers, less the removed names.
 
-Two gaps remained [until 0.3.1](bug-stopped-worker-is-forgotten.md). A worker that never wrote and is down throughout is not waited for. A worker that
+Two gaps remained [until 0.3.1](bugs/bug-stopped-worker-is-forgotten.md). A worker that never wrote and is down throughout is not waited for. A worker that
 0.1.0 removed is waited for until `nodes remove` is repeated, because that release told the cluster
 nothing. Deleting its etcd keys was rejected: a deletion is a revision without an item, which readers
 skip only after two members agree, and a cluster with one aggregator has one member.

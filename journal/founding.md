@@ -40,7 +40,7 @@ proves a second founding. The node then stops its member, reads no other node's 
 It changes nothing on disk, because it cannot know which founding is the right one. Before, it
 rejoined, and applied the other log to its state.
 
-Writing that rule showed a fourth bug: [late mounts](bug-late-mounts-invalidate-disks.md).
+Writing that rule showed a fourth bug: [late mounts](bugs/bug-late-mounts-invalidate-disks.md).
 
 Not solved: both foundings have the same etcd cluster identifier, so their members can exchange Raft
 messages for the half second until the first heartbeat. A token that depends on the founders' disks

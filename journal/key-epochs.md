@@ -59,7 +59,7 @@ the start time, the announced cutoff, and whether the pass is the last.
 
 ## Certificates of the operator's CA
 
-`site_trusts_replaced_own_key` was [judged impossible](bug-new-site-trusts-replaced-key.md), for a site that trusts only that CA.
+`site_trusts_replaced_own_key` was [judged impossible](bugs/bug-new-site-trusts-replaced-key.md), for a site that trusts only that CA.
 That still holds: it can authenticate no statement of the cluster. But `trusted.pem` also has the cluster's CA, which each rotation
 reissues. That certificate now lists the SHA-256 of every certificate that `certificates install` has replaced and that no node
 or public URL serves. The list is made at the rotation and not at the installation, because nodes switch one by one, and an

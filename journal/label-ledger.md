@@ -4,7 +4,7 @@
 
 Version 0.3.0 stored the periods of each source, without their labels or order. Independent tests
 found seven ways in which an import then removed right labels or kept wrong ones, such as
-[`--replace` over another file's rows](bug-replace-keeps-wrong-labels.md).
+[`--replace` over another file's rows](bugs/bug-replace-keeps-wrong-labels.md).
 
 ## Options
 
@@ -28,7 +28,7 @@ Version 0.3.0 fails all 12 seeds.
 
 The first import converts the sources of 0.3.0, and takes their labels from the samples. What one
 file had overwritten of another is unknown, so taking it back leaves those rows without a label
-until the other file is imported again. Where [the order is unknown too](bug-upgrade-gives-labels-to-other-file.md),
+until the other file is imported again. Where [the order is unknown too](bugs/bug-upgrade-gives-labels-to-other-file.md),
 the label stays. `tests/compatibility/test_released_labels.py` checks this on
 a directory that 0.3.0 writes.
 

@@ -35,7 +35,7 @@ Another label for a row corrects it. A deleted or shortened line must also remov
 those of the same path. Making each import the whole truth of its path was rejected: `today.csv` and
 rolling exports drop old lines that are still true. So an import replaces its own span, and `--replace`
 does the remainder. It first also replaced the rest of the previous import, which
-[lost labels](bug-short-import-removes-later-labels.md). [A ledger](label-ledger.md) now holds the rule.
+[lost labels](bugs/bug-short-import-removes-later-labels.md). [A ledger](label-ledger.md) now holds the rule.
 
 One early time in the first line extended that span, and removed all 75 samples of the previous hour's
 import. An import is now refused if the gap after its earliest line holds labels of another version

@@ -40,11 +40,11 @@ needed: `latent` has no wrong rows, and only 45% to 100% of them are `ok` in mos
 
 | Bug | Now |
 |---|---|
-| [An undetected empty room](bug-undetected-empty-room-counts-as-crowd.md), [adjacent high labels](bug-high-labels-interval-excludes-zero.md), [one person](bug-one-person-becomes-class-0.md), and a few labels of two counts | The count is as wrong as before. Every row is `uncertain`, and 92% to 100% of the intervals cover the truth |
-| [A vacant room](bug-vacant-room-counts-as-occupied.md) and [a full room](bug-full-room-is-undercounted.md) without labels | `uncalibrated`, as before. The upper bound of such a site now keeps the probability above the last class, which raised the lowest coverage of four full rooms from 68% to 73% |
-| [A change of gain](bug-gain-change-counts-as-people.md) | The fit without the limit on the gain now counts every row. Before, it widened all intervals from the next adaptation on, so up to 1,024 rows were `ok` and wrong. In five trials, at least 91% of the rows are `uncertain` and all intervals cover the truth |
-| [An unmoved site](bug-unmoved-site-reports-move.md) | Fixed for a site without class 0: the mean of its four rows that are nearest to the curve must be far from it too. Among 153 such sites, false reports fell from 10 to 0, and noticed moves from 82 to 79 |
-| [A move to a similar room](bug-move-goes-unnoticed.md) | Cannot be detected. The test of it and `test_move_to_another_room_is_noticed` draw the same offset from the same generator, once as a move and once as a later day. The site adapts to it: its `ok` rows are within 1, and over 90% of the intervals cover the truth |
+| [An undetected empty room](bugs/bug-undetected-empty-room-counts-as-crowd.md), [adjacent high labels](bugs/bug-high-labels-interval-excludes-zero.md), [one person](bugs/bug-one-person-becomes-class-0.md), and a few labels of two counts | The count is as wrong as before. Every row is `uncertain`, and 92% to 100% of the intervals cover the truth |
+| [A vacant room](bugs/bug-vacant-room-counts-as-occupied.md) and [a full room](bugs/bug-full-room-is-undercounted.md) without labels | `uncalibrated`, as before. The upper bound of such a site now keeps the probability above the last class, which raised the lowest coverage of four full rooms from 68% to 73% |
+| [A change of gain](bugs/bug-gain-change-counts-as-people.md) | The fit without the limit on the gain now counts every row. Before, it widened all intervals from the next adaptation on, so up to 1,024 rows were `ok` and wrong. In five trials, at least 91% of the rows are `uncertain` and all intervals cover the truth |
+| [An unmoved site](bugs/bug-unmoved-site-reports-move.md) | Fixed for a site without class 0: the mean of its four rows that are nearest to the curve must be far from it too. Among 153 such sites, false reports fell from 10 to 0, and noticed moves from 82 to 79 |
+| [A move to a similar room](bugs/bug-move-goes-unnoticed.md) | Cannot be detected. The test of it and `test_move_to_another_room_is_noticed` draw the same offset from the same generator, once as a move and once as a later day. The site adapts to it: its `ok` rows are within 1, and over 90% of the intervals cover the truth |
 
 My first version of the gain check took the limited fit's unadapted curve as its fallback. That curve explains a change of
 gain as people with a small residual, so it replaced the check exactly when it was needed.

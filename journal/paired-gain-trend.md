@@ -5,8 +5,8 @@ The absent sites and the estimate of level 5 are in [fleet-gain-estimate.md](fle
 ## Problem
 
 The history holds sums by cohort, and the report treated them as if every round had the same sites.
-Buses that stopped for the night gave a [change of -0.225](bug-absent-sites-change-trend.md), and twelve
-sites that had just begun to measure [counted as one](bug-report-margin-ignores-new-gains.md).
+Buses that stopped for the night gave a [change of -0.225](bugs/bug-absent-sites-change-trend.md), and twelve
+sites that had just begun to measure [counted as one](bugs/bug-report-margin-ignores-new-gains.md).
 
 ## Trend
 
@@ -19,7 +19,7 @@ sites that had just begun to measure [counted as one](bug-report-margin-ignores-
 
 The recorder compares the site table with that of the last summarized round. The changes add up to an
 index, and the trend is the difference of its means over the two halves, divided by
-[one number of sites](bug-joining-sites-move-trend.md). For a constant fleet, that is the
+[one number of sites](bugs/bug-joining-sites-move-trend.md). For a constant fleet, that is the
 earlier figure. An absent site of the last day stays in the denominator as unchanged. Otherwise a fall of
 0.4 at all sites, half of them absent for a round, would add up to 0.6.
 

@@ -28,7 +28,7 @@ eviction, and solves for single samples in the span of all prototypes. It finds 
 
 A row is identified by its exact float32 values. The same recording with other columns or other
 rounding is new to the site. So is a row that version 0.1 had already evicted, and everything after
-the state directory is deleted. [Secret noise](bug-sample-leak-after-reset.md) now covers all but the last.
+the state directory is deleted. [Secret noise](bugs/bug-sample-leak-after-reset.md) now covers all but the last.
 
 Identifying a row by its time was considered for that gap, and not built. Many rows have no time, several
 can share one second, and an uptime repeats after a move, which would withhold the new room's samples.

@@ -32,7 +32,7 @@ lacks. If only one has changed sites or operators, it is taken whole. Otherwise:
 | Changed | Result |
 |---|---|
 | A site, in one registry | That registry's record |
-| A site, in both | [The later change](bug-merge-ignores-later-rotation.md) of its token, of each tag and of its exclusion |
+| A site, in both | [The later change](bugs/bug-merge-ignores-later-rotation.md) of its token, of each tag and of its exclusion |
 | Operators or site keys, in one registry | That registry's operators |
 | Operators or site keys, in both | A refusal. The keys are sealed to each admin, so they cannot be combined without every token. With the trust option, each removal is kept, and a token from a lost key is revoked |
 
@@ -40,7 +40,7 @@ Comparing the sites' records alone was rejected: it cannot tell a site that one 
 that the other enrolled. It still serves for feature level 1, which has no audit log.
 
 The audit log keeps 20,000 entries. A merge of two clusters that diverged earlier than that
-[is refused](bug-old-divergence-revives-token.md).
+[is refused](bugs/bug-old-divergence-revives-token.md).
 
 ## Evidence
 

@@ -9,8 +9,8 @@ are also equal by chance, or because the sensor is stuck.
 
 | Identity of a coarse row | Result |
 |---|---|
-| Its values, as in 0.3.0 | [1,800 labelled rows gave 514 samples](bug-equal-rows-lose-labels.md) |
-| Its values and its time | [A dead sensor evicted 600 of 600 samples](bug-dead-sensor-evicts-labels.md), and [30 of 30 corrections failed](bug-integer-rows-ignore-correction.md) |
+| Its values, as in 0.3.0 | [1,800 labelled rows gave 514 samples](bugs/bug-equal-rows-lose-labels.md) |
+| Its values and its time | [A dead sensor evicted 600 of 600 samples](bugs/bug-dead-sensor-evicts-labels.md), and [30 of 30 corrections failed](bugs/bug-integer-rows-ignore-correction.md) |
 | **Its values, unless the times contradict** | Chosen |
 
 ## Rules
@@ -29,5 +29,5 @@ The thresholds are estimates, and were not tuned.
 
 ## Limits
 
-See [replays with shifted times](bug-shifted-replay-adds-samples.md) and
-[blocks with equal rows](bug-equal-rows-reveal-single-samples.md).
+See [replays with shifted times](bugs/bug-shifted-replay-adds-samples.md) and
+[blocks with equal rows](bugs/bug-equal-rows-reveal-single-samples.md).

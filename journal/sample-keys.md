@@ -6,7 +6,7 @@ Version 0.3.1 recognized samples by their values, in about 1,600 lines. A row th
 values could not enter a block, because the exact sum of such a block reveals the row. Each
 consequence had become a rule: repeats as substitutes, retired blocks, restored samples, and layers
 of labels that an import reconciled with the samples. Eight cases stayed open. Prototypes of integer
-rows were [off by half a person, or missing](bug-repeats-evict-prototype.md).
+rows were [off by half a person, or missing](bugs/bug-repeats-evict-prototype.md).
 
 ## Keys
 
@@ -59,7 +59,7 @@ the site's state, and zeroes them 7 days later. Rows from before the upgrade get
 
 Flat samples with label 0 had to outnumber the class's others by 4 to 1. Now they need a majority, and
 that ratio only against the others that lie in no occupied class. Those that do are wrong labels, and
-are not used. Unlike [the failed attempt](bug-dead-rule-drops-empty-room.md), three dead rows are no majority.
+are not used. Unlike [the failed attempt](bugs/bug-dead-rule-drops-empty-room.md), three dead rows are no majority.
 
 ## Cost
 
@@ -85,7 +85,7 @@ formats, and the matches by value stayed.
 
 | Input | Two histories with these bytes | Behaviour |
 |---|---|---|
-| Known coarse rows with other times | A recording in another zone, or a room that [fills alike on two days](bug-false-replay-relabels-samples.md) | New samples. With `ids`, a repeat |
+| Known coarse rows with other times | A recording in another zone, or a room that [fills alike on two days](bugs/bug-false-replay-relabels-samples.md) | New samples. With `ids`, a repeat |
 | At 1020, rows of 1000 to 1018. At 1030, rows of 1001 to 1019 | A second, late batch. Or a clock that was 20 s fast while the first batch was delayed, and was then set back | They get no label, and the import says so. A wrong label would reach peers |
 | A file's first import after 0.3.0 gives 8, where another file has since given 3 | The line was 8 before, and was corrected. Or it was 7, and is an edit | The 3 stays, and the import names `--replace` |
 | Rows without feature names | Swapped columns, or a room whose signals are swapped | See [column orders](column-orders.md) |

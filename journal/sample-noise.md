@@ -3,7 +3,7 @@
 ## Problem
 
 Blocks hide a sample only while it stays in one. Four new state directories with three of the same four
-samples [gave all four within 2e-7](bug-sample-leak-after-reset.md). Keeping each sample in one block
+samples [gave all four within 2e-7](bugs/bug-sample-leak-after-reset.md). Keeping each sample in one block
 through corrections and resets also left samples unpublished, and needed most of the rules that
 [sample-keys](sample-keys.md) removes.
 

@@ -67,6 +67,6 @@ to 20 ms. The second column is the state from 10 s to 20 s after the onset, in o
 - A leader that shares one core with ten busy processes still answers within the margin. It stayed, and the median rose
   from 13 to 42 ms, and in another run from 31 to 53 ms. With twenty it was replaced.
 - If leading is what makes each node slow, the leadership keeps moving, every 40 s. A longer wait could keep a leader that
-  has really failed beyond P4's 60 s. This case ran only in the simulation of `tests/unit/membership/test_leadership.py`.
+  has really failed beyond P4's 60 s. This case ran only in the simulation of `tests/unit/control/membership/test_leadership.py`.
 - A slow node keeps its shards, so sites that use it still see its delay.
 - A link whose bandwidth is saturated was not tested.

@@ -66,5 +66,5 @@ cannot be inverted allows no test: its site has no blend for one round after the
 | Case | Decision |
 |---|---|
 | Other names under `create_encoder` with another dimension or seed | Fixed. Only the default encoder was known to be untrained, so unrelated columns were blended by position. The form of the weights now decides |
-| A `Site` without `feature_names` | Refusing it was built and dropped, because every program written for 0.2.0 would stop. A space for nameless sites would cut them off from agents with the same columns, and still mix two nameless orders. It was [built later](bug-column-order-without-names.md) |
+| A `Site` without `feature_names` | Refusing it was built and dropped, because every program written for 0.2.0 would stop. A space for nameless sites would cut them off from agents with the same columns, and still mix two nameless orders. It was [built later](bugs/bug-column-order-without-names.md) |
 | A new device in a cohort of 0.2.0 with other names | Not changed. It could try the cohort's space and test the blend, but a device with unrelated features would first enter that cohort's blends. Having no peers is the safer failure |

@@ -50,4 +50,4 @@ upload is ever unsettled, and the list became one row.
   enough, because every certificate is then "not yet valid". Never checking dates would accept
   expired certificates for ever. The client skips the date check only while its clock is earlier
   than the CA's own certificate, which proves the clock wrong. A later clock
-  needed [another proof](bug-slow-site-clock-stays-offline.md).
+  needed [another proof](bugs/bug-slow-site-clock-stays-offline.md).

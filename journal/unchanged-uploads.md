@@ -61,7 +61,7 @@ the same overhead would leave 11 times.
 zlib checks a dictionary by Adler-32, which a change of (1, -2, 1) in three bytes defeats. The SDK
 now sends the SHA-256 of the result, and not of the base: it proves more, and it identifies an
 unchanged delta without the body. The SDK of 0.2.0 sends no digest, and nodes
-[now refuse its deltas](bug-delta-without-digest.md).
+[now refuse its deltas](bugs/bug-delta-without-digest.md).
 
 `benchmarks/ingest.py --cores-per-node 4 --processes 8 --seconds 8`, with full uploads, in three
 alternating runs on an idle 32-core AMD EPYC machine:

@@ -24,13 +24,13 @@ list, which now varies with who is online.
 
 A rotation counts as a withdrawal, because the cluster cannot tell the site's uploads from a thief's.
 `include` still waits for the next round, because an upload in the open one may predate the repair. A
-restore voids [unless it knows that no site was withdrawn](bug-restore-expires-retained-blend.md). An upgrade sets the
+restore voids [unless it knows that no site was withdrawn](bugs/bug-restore-expires-retained-blend.md). An upgrade sets the
 round if the registry shows an earlier withdrawal.
 
 **Cost.** One withdrawal makes every site drop its retained blend, and not only those that had the site
 as a peer. Each continues with its newest blend, so only a site without labels whose peers are all
 offline notices. Algorithm version 2 keeps its bytes, so a cluster that pins it gets the exclusion from
-the open round, and [voiding only from feature level 4 on](bug-pinned-version-keeps-withdrawn-site.md).
+the open round, and [voiding only from feature level 4 on](bugs/bug-pinned-version-keeps-withdrawn-site.md).
 
 **Checked** by `tests/cluster/test_site_corrections.py`, which repeats the first trial on three nodes
 for all four commands, also for a site that is offline in the round of the withdrawal. After `revoke`

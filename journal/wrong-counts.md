@@ -4,10 +4,10 @@
 
 Independent tests found counts that were wrong with a narrow interval. In each, an assumption that
 helps on the recordings overrode the site's labels, or a guess was treated as certain:
-[still people](bug-still-people-count-as-empty.md), [attenuation](bug-attenuation-is-taken-for-gain.md),
-an [unlabelled empty room](bug-empty-room-degrades-counts.md), [vacant](bug-vacant-room-counts-as-occupied.md),
-[full](bug-full-room-is-undercounted.md) and [fuller](bug-fuller-room-is-not-marked.md) rooms, and
-[moves](bug-move-goes-unnoticed.md).
+[still people](bugs/bug-still-people-count-as-empty.md), [attenuation](bugs/bug-attenuation-is-taken-for-gain.md),
+an [unlabelled empty room](bugs/bug-empty-room-degrades-counts.md), [vacant](bugs/bug-vacant-room-counts-as-occupied.md),
+[full](bugs/bug-full-room-is-undercounted.md) and [fuller](bugs/bug-fuller-room-is-not-marked.md) rooms, and
+[moves](bugs/bug-move-goes-unnoticed.md).
 
 ## Method
 

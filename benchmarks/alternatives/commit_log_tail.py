@@ -13,11 +13,11 @@ import time
 from pathlib import Path
 
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.membership.etcd.process import EtcdProcess
+from protoblend.control.etcd.client import EtcdClient
+from protoblend.control.etcd.process import EtcdProcess
+from protoblend.replication.http_client import HttpClient
 
 OPERATIONS_PER_TRANSACTION = 100
 

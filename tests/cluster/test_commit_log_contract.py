@@ -5,16 +5,16 @@ import random
 
 import pytest
 
-from protoblend.commit_log.commands import MAX_ENTRY_SIZE_BYTES
-from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.commit_log.etcd_log import EtcdLog
-from protoblend.commit_log.http_client import HttpClient
-from protoblend.commit_log.interface import Checkpoint, CompactedError
-from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.membership.etcd.process import EtcdProcess
+from protoblend.control.etcd.client import EtcdClient
+from protoblend.control.etcd.log import EtcdLog
+from protoblend.control.etcd.process import EtcdProcess
+from protoblend.control.log.interface import Checkpoint, CompactedError
+from protoblend.control.log.sqlite_log import SqliteLog
+from protoblend.control.state.commands import MAX_ENTRY_SIZE_BYTES
 from protoblend.protocol.errors import ProblemError, UnavailableError
+from protoblend.replication.http_client import HttpClient
 
 
 @pytest.fixture

@@ -12,8 +12,8 @@ import pytest
 from protoblend import AsyncSiteClient, ClusterUnavailableError, create_upload
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.saved_registry import load_saved_registry
-from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
+from protoblend.control.state.snapshots import decode_state
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.protocol.tokens import create_operator_token
 from protoblend.storage.segments import SegmentKey

@@ -16,7 +16,7 @@ import aiohttp
 import pytest
 
 from protoblend.admin.processes import is_process_alive, list_front_end_pids
-from protoblend.node.frontend.admission import MAX_UPLOAD_COUNT
+from protoblend.ingest.admission import MAX_UPLOAD_COUNT
 from protoblend.protocol import limits
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.uploads import compute_upload_digest, decode_upload, encode_canonical

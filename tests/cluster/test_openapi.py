@@ -12,11 +12,11 @@ from schemathesis.specs.openapi import checks
 
 from protoblend.admin.provisioning.certificates import load_authority
 from protoblend.config.ca_signatures import sign_certificate_change
-from protoblend.node.state.routes.openapi import OPERATIONS
 from protoblend.protocol import limits
 from protoblend.protocol.admin import CertificateChange
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.identifiers import IDENTIFIER_PATTERN
+from protoblend.routes.openapi import OPERATIONS
 from tests.support.api_client import MSGPACK, ApiClient, create_upload_body
 
 API_PAGE = Path(__file__).parents[2] / "docs/api.md"

@@ -11,8 +11,8 @@ import pytest
 
 from protoblend import AsyncSiteClient, BlendExpiredError, create_upload
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import load_cluster
+from protoblend.control.state.snapshots import decode_state
 from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 from tests.support.cluster import run_cli, run_cli_json, wait_until

@@ -8,8 +8,8 @@ import re
 
 import pytest
 
-from protoblend.node.state.routes.dashboard import page_routes
-from protoblend.node.state.routes.openapi import OPERATIONS
+from protoblend.routes.dashboard import page_routes
+from protoblend.routes.openapi import OPERATIONS
 from tests.support.api_client import JSON, ApiClient, create_upload_body
 
 # A new route is for admins alone until it is listed here.

@@ -1,8 +1,8 @@
 """The node route for segment ranges. A rejoin would hide its failure by fetching single records."""
 
-from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
+from protoblend.replication.http_client import HttpClient
 from protoblend.replication.node_client import NodeClient
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.storage.segments import SegmentKey, SegmentStore

@@ -5,7 +5,7 @@ import zlib
 import numpy as np
 import pytest
 
-from protoblend.commit_log.spaces import MAX_DEFINITION_COUNT, MAX_DEFINITIONS_PER_SITE
+from protoblend.control.state.spaces import MAX_DEFINITION_COUNT, MAX_DEFINITIONS_PER_SITE
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, encode_delta
 from protoblend.protocol.uploads import (
     compute_upload_digest,

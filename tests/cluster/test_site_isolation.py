@@ -2,7 +2,7 @@
 
 import pytest
 
-from protoblend.node.state.routes.openapi import OPERATIONS
+from protoblend.routes.openapi import OPERATIONS
 from tests.support.api_client import ApiClient, create_upload_body
 
 OTHER_SITE = "bus-10"

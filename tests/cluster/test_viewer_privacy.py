@@ -9,8 +9,8 @@ import re
 import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
-from protoblend.node.state.routes.openapi import OPERATIONS
-from protoblend.node.state.views.dashboard.messages import SiteCategory
+from protoblend.reporting.dashboard.messages import SiteCategory
+from protoblend.routes.openapi import OPERATIONS
 from tests.support.api_client import ApiClient
 from tests.support.cluster import wait_until
 

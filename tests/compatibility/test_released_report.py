@@ -1,7 +1,7 @@
 """The outcome history that a node of 0.2.0 stored gives the same report in this version."""
 
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.commit_log.commands import NEWEST_VERSIONS
+from protoblend.control.state.commands import NEWEST_VERSIONS
 from tests.support.api_client import ApiClient, create_upload_body
 from tests.support.cluster import (
     run_cli,

@@ -10,8 +10,8 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import update_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.node_rotation import rotate_node_keys
-from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
+from protoblend.control.state.commands import NEWEST_VERSIONS
 from protoblend.protocol.admin import Versions
 from tests.support.api_client import create_upload_body
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until

@@ -8,9 +8,9 @@ import pytest
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.commit_log.commands import FEATURE_LEVEL
-from protoblend.commit_log.interface import CompactedError
 from protoblend.config.cluster import load_cluster
+from protoblend.control.log.interface import CompactedError
+from protoblend.control.state.commands import FEATURE_LEVEL
 from tests.faults.conftest import delete_wal_files
 from tests.faults.test_hidden_rollbacks import check_receipt, restart_without_node1
 from tests.faults.test_lost_majority import restore_old_checkpoints

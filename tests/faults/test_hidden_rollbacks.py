@@ -7,9 +7,9 @@ import time
 
 import pytest
 
-from protoblend.commit_log.commands import ConfirmRound, encode_command
-from protoblend.commit_log.etcd_log import EtcdLog
-from protoblend.commit_log.interface import CompactedError
+from protoblend.control.etcd.log import EtcdLog
+from protoblend.control.log.interface import CompactedError
+from protoblend.control.state.commands import ConfirmRound, encode_command
 from protoblend.protocol.errors import UnavailableError
 from tests.support.api_client import ApiClient
 from tests.support.cluster import wait_until

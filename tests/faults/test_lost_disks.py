@@ -6,7 +6,7 @@ import time
 import pytest
 
 from protoblend.admin.client.transport import NodeUnreachableError
-from protoblend.membership.disk.identity import read_disk_record
+from protoblend.control.membership.disk.identity import read_disk_record
 from tests.support.cluster import wait_until
 from tests.support.faults import disks
 from tests.support.faults.load import MOMENTS, run_load

@@ -10,10 +10,10 @@ import pytest
 from protoblend.admin.backup.survivors import read_disks
 from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.commit_log.commands import CommitUploads, UploadReference, encode_command
-from protoblend.commit_log.etcd_log import EtcdLog
-from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import load_cluster
+from protoblend.control.etcd.log import EtcdLog
+from protoblend.control.state.commands import CommitUploads, UploadReference, encode_command
+from protoblend.control.state.snapshots import decode_state
 from protoblend.protocol.errors import UnavailableError
 from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.segments import SegmentStore

@@ -2,7 +2,7 @@
 
 import pytest
 
-from protoblend.commit_log.interface import CompactedError
+from protoblend.control.log.interface import CompactedError
 from tests.support.cluster import wait_until
 from tests.support.faults.etcd import open_etcd_client
 from tests.support.faults.load import run_load

@@ -11,7 +11,7 @@ import pytest
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.commit_log.commands import NEWEST_VERSIONS
+from protoblend.control.state.commands import NEWEST_VERSIONS
 from protoblend.protocol.admin import Versions
 from protoblend.simulation.history.files import History
 from protoblend.simulation.load.simulation import check_against_cluster

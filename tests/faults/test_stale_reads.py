@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from protoblend.admin.processes import list_front_end_pids
-from protoblend.commit_log import etcd_client
+from protoblend.control.etcd import client as etcd_client
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import encode_upload

@@ -9,7 +9,7 @@ import socket
 
 import pytest
 
-from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.control.etcd.log import EtcdLog
 from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import wait_until
 from tests.support.faults.etcd import open_etcd_client

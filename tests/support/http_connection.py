@@ -1,7 +1,7 @@
 """Runs a front end's HTTP connection without a socket."""
 
-from protoblend.node.frontend.client_limits import ClientLimits
-from protoblend.node.frontend.connection import HttpConnection
+from protoblend.serving.http.client_limits import ClientLimits
+from protoblend.serving.http.connection import HttpConnection
 
 
 class RecordingTransport:

@@ -12,15 +12,15 @@ from protoblend.admin.backup import histories, restoration
 from protoblend.admin.backup.backups import RestoreOptions, create_backup, restore_backup
 from protoblend.admin.backup.recovery import recover_cluster
 from protoblend.admin.provisioning import bundles
-from protoblend.commit_log import commands, sealing
-from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.snapshots import encode_state
-from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.cluster import load_cluster
-from protoblend.membership.disk.history import read_restore_snapshot
+from protoblend.control.membership.disk.history import read_restore_snapshot
+from protoblend.control.state import commands, sealing
+from protoblend.control.state.initial_state import create_initial_state
+from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.tokens import compute_verifier, create_operator_token
 from protoblend.protocol.uploads import compute_digest
+from protoblend.replication.voters import Membership, Voter
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
 
 

@@ -8,7 +8,7 @@ import random
 
 import msgspec
 
-from protoblend.commit_log.record.chain import (
+from protoblend.control.log.record.chain import (
     EMPTY_ENTRY,
     NULL_POSITION,
     Chain,
@@ -16,7 +16,7 @@ from protoblend.commit_log.record.chain import (
     apply_frame,
     extend_digest,
 )
-from protoblend.commit_log.record.rules import CommitRecord, EntryKind, RecordRead
+from protoblend.control.log.record.rules import CommitRecord, EntryKind, RecordRead
 
 
 def classify_entry(entry):

@@ -9,24 +9,24 @@ from unittest.mock import AsyncMock
 
 import msgspec
 
-from protoblend.commit_log.commands import CloseRound, CommitUploads, UploadReference
-from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.interface import Checkpoint, CompactedError, LogPage
-from protoblend.commit_log.snapshots import encode_state
-from protoblend.commit_log.voters import Membership, Voter
+from protoblend.control.archive.checkpointer import Checkpointer
+from protoblend.control.archive.manifests import ReceiptArchive
+from protoblend.control.archive.reader import RecordReader
+from protoblend.control.archive.repair import Repairer
+from protoblend.control.archive.retention import delete_expired_segments
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.log.interface import Checkpoint, CompactedError, LogPage
+from protoblend.control.state.commands import CloseRound, CommitUploads, UploadReference
+from protoblend.control.state.initial_state import create_initial_state
+from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.uploads import compute_digest, create_upload, encode_canonical
-from protoblend.replication.archive import ReceiptArchive
-from protoblend.replication.checkpointer import Checkpointer
-from protoblend.replication.follower import LogFollower
-from protoblend.replication.reader import RecordReader
-from protoblend.replication.repair import Repairer
 from protoblend.replication.replica import Replica, StoreRequest
 from protoblend.replication.replicator import Replicator
-from protoblend.replication.retention import delete_expired_segments
 from protoblend.replication.segment_copy import SegmentCopier, read_segment_range
+from protoblend.replication.voters import Membership, Voter
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
 

@@ -3,16 +3,16 @@
 import asyncio
 from types import SimpleNamespace
 
-from protoblend.commit_log.commands import IssueTokens, TokenRecord
-from protoblend.node.ipc import messages
-from protoblend.node.state.access.authentication import SiteCredential
-from protoblend.node.state.calls import SiteCall
-from protoblend.node.state.ingest.batcher import UploadBatcher
-from protoblend.node.state.ingest.uploads import Ingest
-from protoblend.node.state.metrics import Metrics
+from protoblend.control.state.commands import IssueTokens, TokenRecord
+from protoblend.ingest.batcher import UploadBatcher
+from protoblend.ingest.uploads import Ingest
 from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import compute_digest, encode_canonical
+from protoblend.serving.access.authentication import SiteCredential
+from protoblend.serving.calls import SiteCall
+from protoblend.serving.ipc import messages
+from protoblend.serving.metrics import Metrics
 
 
 def create_content(upload):

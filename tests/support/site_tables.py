@@ -4,22 +4,22 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from protoblend.commit_log import commands
-from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.registry import SiteRecord
-from protoblend.commit_log.voters import Membership
-from protoblend.node.state.rounds.inputs import RoundInputs
-from protoblend.node.state.rounds.results import RoundResults
-from protoblend.node.state.rounds.shards import NO_SHARDS
-from protoblend.node.state.rounds.upload_cache import UploadCache
-from protoblend.node.state.views.report.recorder import OutcomeRecorder
-from protoblend.node.state.views.site_table import Enrollment, TableBuilder
-from protoblend.node.state.views.summaries import Summarizer, summarize_uploads
-from protoblend.node.state.views.table_loader import TableLoader
+from protoblend.control.state import commands
+from protoblend.control.state.initial_state import create_initial_state
+from protoblend.control.state.registry import SiteRecord
 from protoblend.protocol.admin import Cohort
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import compute_digest, create_upload, encode_canonical
+from protoblend.replication.voters import Membership
+from protoblend.reporting.report.recorder import OutcomeRecorder
+from protoblend.reporting.site_table import Enrollment, TableBuilder
+from protoblend.reporting.summaries import Summarizer, summarize_uploads
+from protoblend.reporting.table_loader import TableLoader
+from protoblend.rounds.inputs import RoundInputs
+from protoblend.rounds.results import RoundResults
+from protoblend.rounds.shards import NO_SHARDS
+from protoblend.rounds.upload_cache import UploadCache
 
 
 def create_site_upload(room_type, classes=(), space="test", **status):

@@ -148,7 +148,7 @@ def rotate_tokens(
     as_json: JsonOption = False,
 ) -> None:
     """Print new tokens for sites, and withdraw their old tokens and uploads."""
-    from protoblend.commit_log.commands import FEATURE_LEVEL_0_4_0
+    from protoblend.control.state.commands import FEATURE_LEVEL_0_4_0
     from protoblend.protocol.admin import SiteFilter
 
     if keep_uploads:

@@ -4,9 +4,9 @@ from typing import TypeVar
 
 import msgspec
 
-from protoblend.commit_log.http_client import HttpClient
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError, decode_problem
+from protoblend.replication.http_client import HttpClient
 
 _Response = TypeVar("_Response")
 

@@ -9,13 +9,13 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
 
-from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.rounds import DeltaBase
 from protoblend.replication.node_client import NodeClient
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest, StoreResponse
 from protoblend.replication.source_load import SourceLoad
+from protoblend.replication.voters import Membership
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.compression import decompress_payload, parse_base

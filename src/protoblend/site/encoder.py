@@ -65,7 +65,7 @@ class Encoder:
     parameters. Two different encoders therefore never share a space.
 
     `trains_locally` is deprecated, and trains nothing. It only selects the space and the stored
-    coordinates of the cohorts that used it (journal/bug-trained-encoder-error-grows.md).
+    coordinates of the cohorts that used it (journal/bugs/bug-trained-encoder-error-grows.md).
     """
 
     def __init__(

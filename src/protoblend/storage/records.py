@@ -15,7 +15,7 @@ RECORD_MAGIC = b"\xf7PBSEG1\n"
 _HEADER = struct.Struct("<8sI32s")
 # After this many damaged records that overlap a later header, a scan skips the other overlapping
 # ones that cannot be uploads, which makes it linear.
-# See journal/bug-forged-headers-make-scan-quadratic.md.
+# See journal/bugs/bug-forged-headers-make-scan-quadratic.md.
 _MAX_OVERLAP_COUNT = 8
 # A thread that releases the GIL waits up to 0.5 ms for it behind a busy event loop. So a scan reads
 # large blocks, and hashes in parts below the size at which hashlib releases the GIL.

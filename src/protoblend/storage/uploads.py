@@ -41,7 +41,7 @@ _CONFIRMATION_TIMEOUT_SECONDS = 1.0
 _CONFIRMATION_THREAD_COUNT = 8
 # After a timeout, no confirmation starts for this long. Reads that come too late confirm nothing,
 # but would saturate the device and delay every batch.
-# See journal/bug-slow-reads-starve-uploads.md.
+# See journal/bugs/bug-slow-reads-starve-uploads.md.
 _CONFIRMATION_BACKOFF_SECONDS = 5.0
 
 

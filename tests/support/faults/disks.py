@@ -10,10 +10,10 @@ import re
 import subprocess
 import zlib
 
-from protoblend.commit_log.head_file import read_head_index
-from protoblend.commit_log.record.files import HEAD_FILE, RECORD_DIRECTORY, RecordFiles
 from protoblend.config.node import load_node_bundle
-from protoblend.membership.disk.identity import Disk
+from protoblend.control.log.head_file import read_head_index
+from protoblend.control.log.record.files import HEAD_FILE, RECORD_DIRECTORY, RecordFiles
+from protoblend.control.membership.disk.identity import Disk
 
 _ETCD = "etcd"
 _WAL = "etcd/member/wal"

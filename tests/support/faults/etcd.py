@@ -2,11 +2,11 @@
 
 import contextlib
 
-from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.membership.etcd.members import MemberStatus
+from protoblend.control.etcd.client import EtcdClient
+from protoblend.control.etcd.members import MemberStatus
+from protoblend.replication.http_client import HttpClient
 
 
 @contextlib.asynccontextmanager

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import msgspec
 
-from protoblend.commit_log.record.chain import Chain, Frame, Position
-from protoblend.commit_log.record.entries import classify_entry
-from protoblend.commit_log.record.files import RECORD_DIRECTORY, RecordFiles
-from protoblend.commit_log.record.rules import CommitRecord, RecordMessage
+from protoblend.control.log.record.chain import Chain, Frame, Position
+from protoblend.control.log.record.entries import classify_entry
+from protoblend.control.log.record.files import RECORD_DIRECTORY, RecordFiles
+from protoblend.control.log.record.rules import CommitRecord, RecordMessage
 from tests.support.fuzzing.target import Target
 
 BASE = Position(4, b"digest")

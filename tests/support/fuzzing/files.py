@@ -25,9 +25,6 @@ from protoblend.csv_input.columns import ColumnOptions
 from protoblend.csv_input.rows import Row, RowReader
 from protoblend.evaluation.fleet_csv import load_fleet_csv
 from protoblend.evaluation.fleet_file import load_fleet_file
-from protoblend.node.state.views.absent_sites import AbsentSites
-from protoblend.node.state.views.cache_file import CacheFile
-from protoblend.node.state.views.dashboard.activity import SavedActivity
 from protoblend.protocol import limits
 from protoblend.protocol.certificates import (
     format_cutoff_name,
@@ -35,6 +32,9 @@ from protoblend.protocol.certificates import (
     parse_cutoff_name,
     parse_withdrawal_names,
 )
+from protoblend.reporting.absent_sites import AbsentSites
+from protoblend.reporting.cache_file import CacheFile
+from protoblend.reporting.dashboard.activity import SavedActivity
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.label_table import LabelOptions
 from protoblend.site.encoder import create_encoder

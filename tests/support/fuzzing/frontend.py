@@ -5,13 +5,13 @@ import re
 
 import msgspec
 
-from protoblend.node.frontend.admission import UploadAdmission
+from protoblend.ingest.admission import UploadAdmission
 from protoblend.node.frontend.site_api import SiteApi
-from protoblend.node.ipc import messages
 from protoblend.protocol import uploads
 from protoblend.protocol.deltas import UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
+from protoblend.serving.ipc import messages
 from tests.support.fuzzing.protocol import BASE, BLEND, UPLOADS, check_refusal
 from tests.support.fuzzing.target import Target
 from tests.support.http_connection import open_connection

@@ -3,7 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from protoblend.commit_log.http_client import HttpResponse, _Connection
+from protoblend.replication.http_client import HttpResponse, _Connection
 from tests.support.fuzzing.target import Target
 
 

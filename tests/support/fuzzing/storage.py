@@ -13,17 +13,17 @@ from protoblend.admin import archives
 from protoblend.admin.errors import AdminError
 from protoblend.admin.exports import load_export
 from protoblend.admin.verification import verify_export
-from protoblend.commit_log import commands
-from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.outcomes import Period, Shortlists, Tally
-from protoblend.commit_log.snapshots import decode_state, encode_state
-from protoblend.commit_log.voters import Membership, Voter
+from protoblend.control.state import commands
+from protoblend.control.state.initial_state import create_initial_state
+from protoblend.control.state.outcomes import Period, Shortlists, Tally
+from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol import uploads
 from protoblend.protocol.admin import Cohort, NodeAddress
 from protoblend.protocol.reports import LabellingVisit, UnreliableSite
 from protoblend.protocol.rounds import DeltaBase, Manifest, RoundSettings
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.spaces import SpaceDefinition
+from protoblend.replication.voters import Membership, Voter
 from protoblend.storage import compression
 from protoblend.storage.index import SegmentIndex, get_prefix
 from protoblend.storage.records import encode_records, scan_records, split_records

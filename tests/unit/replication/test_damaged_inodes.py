@@ -4,10 +4,10 @@ import contextlib
 
 import pytest
 
-from protoblend.commit_log.commands import ChangeSettings
+from protoblend.control.archive import repair
+from protoblend.control.archive.retention import delete_expired_segments
+from protoblend.control.state.commands import ChangeSettings
 from protoblend.protocol.errors import UnavailableError
-from protoblend.replication import repair
-from protoblend.replication.retention import delete_expired_segments
 from protoblend.storage.parts import find_fallback_checkpoint, split_payload
 from protoblend.storage.segments import SegmentKey, SegmentStore
 from tests.support.devices import damage_inode

@@ -19,7 +19,7 @@ from tests.support.agent_rows import draw_features
 from tests.support.mock_cluster import SITE_ID, build_problem_response, is_upload
 from tests.support.offline_clusters import OfflineMachine
 from tests.support.toy_site import create_blend
-from tests.unit.commit_log.test_withdrawals import change_site, close_round, create_fleet
+from tests.unit.control.state.test_withdrawals import change_site, close_round, create_fleet
 
 LABELS = np.repeat(np.arange(8), 12)
 FEATURES = 10 + draw_features(LABELS, 0, feature_count=8)

@@ -9,8 +9,13 @@ import pytest
 from protoblend import SiteModel, create_encoder
 from protoblend.aggregation import PreparedRound
 from tests.support.agent_rows import draw_features
-from tests.unit.commit_log.test_state import create_enrollment, create_state
-from tests.unit.commit_log.test_withdrawals import ACTIONS, change_site, close_round, commit_upload
+from tests.unit.control.state.test_machine import create_enrollment, create_state
+from tests.unit.control.state.test_withdrawals import (
+    ACTIONS,
+    change_site,
+    close_round,
+    commit_upload,
+)
 
 LABELS = np.repeat(np.arange(8), 12)
 ENCODER = create_encoder(8)

@@ -41,7 +41,6 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.bundles import list_bundles, list_identity_files
 from protoblend.admin.provisioning.key_files import locate_key_files
-from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import (
     CLUSTER_CONFIG_FILE,
     DEFAULT_FILES,
@@ -50,6 +49,7 @@ from protoblend.config.cluster import (
     load_cluster,
 )
 from protoblend.config.node import NODE_CONFIG_FILE, ConfigError
+from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.tokens import ADMIN_NAME, compute_verifier
 from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import SECRET_MODE

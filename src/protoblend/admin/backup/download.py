@@ -10,11 +10,11 @@ import msgspec
 
 from protoblend.admin import archives
 from protoblend.admin.client.api import AdminClient
-from protoblend.commit_log.state import ClosedRound, ClusterState
+from protoblend.control.archive.retention import get_oldest_manifest_round, list_payload_segments
+from protoblend.control.state.machine import ClosedRound, ClusterState
 from protoblend.protocol.admin import RETENTION_PIN_SECONDS
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.protocol.rounds import Manifest, PayloadKey
-from protoblend.replication.retention import get_oldest_manifest_round, list_payload_segments
 from protoblend.storage.parts import list_part_digests, read_stored_payload
 from protoblend.storage.segments import SegmentKey
 

@@ -18,9 +18,9 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.saved_registry import SavedRegistry, load_saved_registry, save_registry
 from protoblend.admin.client.status import collect_status
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log.registry import Registry
-from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import Cluster
+from protoblend.control.state.machine import ClusterState
+from protoblend.control.state.registry import Registry
 from protoblend.errors import ExpectedError
 from protoblend.protocol.errors import ProblemError
 

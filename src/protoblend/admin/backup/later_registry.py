@@ -24,7 +24,7 @@ from protoblend.admin.backup.withdrawn_tokens import (
     split_token_hashes,
 )
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log.registry import Registry
+from protoblend.control.state.registry import Registry
 from protoblend.protocol.tokens import ADMIN_NAME
 
 

@@ -13,8 +13,8 @@ import msgspec
 
 from protoblend.admin import archives
 from protoblend.admin.backup.survivors import decode_saved_state, get_change_time
-from protoblend.commit_log.snapshots import encode_state
-from protoblend.commit_log.state import ClusterState
+from protoblend.control.state.machine import ClusterState
+from protoblend.control.state.snapshots import encode_state
 
 CLUSTER_PREFIX = "cluster/"
 # Equal copies. Backups of 0.3.0 and earlier have only the first.

@@ -25,11 +25,11 @@ from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles
 from protoblend.admin.provisioning.ports import is_listening
-from protoblend.commit_log.commands import AuditRecord, CloseRound, RecordAudit
-from protoblend.commit_log.initial_state import choose_first_round, reserve_first_round
-from protoblend.commit_log.snapshots import encode_state
-from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import DEFAULT_FILES, Cluster, ClusterConfig, load_cluster
+from protoblend.control.state.commands import AuditRecord, CloseRound, RecordAudit
+from protoblend.control.state.initial_state import choose_first_round, reserve_first_round
+from protoblend.control.state.machine import ClusterState
+from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.rounds import Manifest
 from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.runtime.files import sync_path

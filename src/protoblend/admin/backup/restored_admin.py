@@ -6,9 +6,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log import commands, sealing
-from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import DEFAULT_FILES, read_token
+from protoblend.control.state import commands, sealing
+from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.tokens import ADMIN_NAME, compute_verifier, create_operator_token
 from protoblend.runtime.files import write_file
 

@@ -14,7 +14,6 @@ from protoblend.admin.provisioning.addresses import get_listen_host
 from protoblend.admin.provisioning.issued import read_start_times, record_start_times
 from protoblend.admin.provisioning.replacements import read_replacements, record_replacements
 from protoblend.admin.provisioning.toml import write_toml
-from protoblend.commit_log.registry import Registry
 from protoblend.config.cluster import (
     CLUSTER_CONFIG_FILE,
     DEFAULT_FILES,
@@ -26,6 +25,7 @@ from protoblend.config.cluster import (
 from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.config.generations import create_generation
 from protoblend.config.node import ConfigError, NodeBundle, NodeConfig, load_node_bundle, load_toml
+from protoblend.control.state.registry import Registry
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.tokens import ADMIN_NAME, compute_verifier
 from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, write_file

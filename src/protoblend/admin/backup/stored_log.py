@@ -16,11 +16,11 @@ from pathlib import Path
 
 import msgspec
 
-from protoblend.commit_log.etcd_log import KeyValue, decode_entry, get_key_prefix
 from protoblend.config.node import NodeBundle
-from protoblend.membership.etcd.empty_wal import create_empty_wal
-from protoblend.membership.etcd.exits import find_exit_message
-from protoblend.membership.etcd.process import ETCD_ENVIRONMENT, find_etcd_program
+from protoblend.control.etcd.empty_wal import create_empty_wal
+from protoblend.control.etcd.exits import find_exit_message
+from protoblend.control.etcd.log import KeyValue, decode_entry, get_key_prefix
+from protoblend.control.etcd.process import ETCD_ENVIRONMENT, find_etcd_program
 
 _TIMEOUT_SECONDS = 60.0
 _POLL_INTERVAL_SECONDS = 0.02

@@ -13,20 +13,20 @@ import msgspec
 
 from protoblend.admin.backup.stored_log import open_stored_log
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log.commands import SealRound, decode_command
-from protoblend.commit_log.interface import CompactedError
-from protoblend.commit_log.record.chain import EMPTY_ENTRY
-from protoblend.commit_log.record.entries import advance_digest, get_state_position, uses_record
-from protoblend.commit_log.record.files import RecordFiles
-from protoblend.commit_log.registry import Registry
-from protoblend.commit_log.snapshots import decode_state
-from protoblend.commit_log.sqlite_log import SqliteLog
-from protoblend.commit_log.state import ClusterState
-from protoblend.commit_log.voters import Membership, get_majority_size
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, NodeBundle, load_node_bundle
-from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Progress, read_disk_record
+from protoblend.control.log.interface import CompactedError
+from protoblend.control.log.record.chain import EMPTY_ENTRY
+from protoblend.control.log.record.entries import advance_digest, get_state_position, uses_record
+from protoblend.control.log.record.files import RecordFiles
+from protoblend.control.log.sqlite_log import SqliteLog
+from protoblend.control.membership.disk.identity import MEMBER_DIRECTORY, Progress, read_disk_record
+from protoblend.control.state.commands import SealRound, decode_command
+from protoblend.control.state.machine import ClusterState
+from protoblend.control.state.registry import Registry
+from protoblend.control.state.snapshots import decode_state
 from protoblend.protocol.errors import UnavailableError
+from protoblend.replication.voters import Membership, get_majority_size
 from protoblend.storage.parts import find_newest_checkpoint, iterate_stored_checkpoints
 from protoblend.storage.segments import SEGMENT_DIRECTORY, UNREADABLE_FILE_ERRNOS, SegmentStore
 

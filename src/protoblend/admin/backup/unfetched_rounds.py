@@ -3,7 +3,7 @@
 import msgspec
 
 from protoblend.admin.backup.survivors import Disks
-from protoblend.commit_log.state import ClusterState
+from protoblend.control.state.machine import ClusterState
 from protoblend.storage.parts import get_other_copy, read_stored_payload
 from protoblend.storage.segments import UNREADABLE_FILE_ERRNOS, SegmentKey, suppress_file_damage
 

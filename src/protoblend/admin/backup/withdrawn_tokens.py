@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from protoblend.commit_log.commands import AuditRecord
-from protoblend.commit_log.registry import TOKEN_HASH_SIZE_BYTES, Registry
+from protoblend.control.state.commands import AuditRecord
+from protoblend.control.state.registry import TOKEN_HASH_SIZE_BYTES, Registry
 from protoblend.protocol.tokens import ADMIN_NAME, compute_verifier
 
 _REMOVAL_ACTIONS = {"sites delete", "operators remove", "secrets rotate admin"}

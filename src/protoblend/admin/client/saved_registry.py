@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log.registry import Registry
+from protoblend.control.state.registry import Registry
 from protoblend.runtime.ownership import write_owned_file
 
 REGISTRY_FILE = "registry.snapshot"

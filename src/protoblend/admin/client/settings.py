@@ -8,7 +8,7 @@ import msgspec
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log.commands import FEATURE_LEVEL, NEWEST_VERSIONS
+from protoblend.control.state.commands import FEATURE_LEVEL, NEWEST_VERSIONS
 from protoblend.protocol.admin import ClusterVersions
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.rounds import RoundSettings

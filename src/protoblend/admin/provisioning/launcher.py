@@ -20,11 +20,11 @@ from protoblend.admin.processes import (
 )
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.admin.provisioning.ports import is_listening
-from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.cluster import Cluster, load_cluster
 from protoblend.config.node import LOG_FILE_VARIABLE
 from protoblend.protocol.errors import decode_problem
 from protoblend.protocol.rounds import RoundSettings
+from protoblend.replication.voters import get_majority_size
 
 READY_TIMEOUT_SECONDS = 180.0
 STOP_TIMEOUT_SECONDS = 20.0

@@ -44,13 +44,13 @@ from protoblend.admin.provisioning.replacements import (
     read_replacements,
     read_served_fingerprints,
 )
-from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.ca_signatures import create_ca_signature
 from protoblend.config.cluster import DEFAULT_FILES
 from protoblend.config.generations import Generations, create_generation
 from protoblend.config.node import NodeBundle
 from protoblend.protocol.admin import KeyReservation, NodeAddress, NodeKeys, NodeKeyState
 from protoblend.protocol.errors import ProblemError
+from protoblend.replication.voters import get_majority_size
 from protoblend.runtime.files import write_file
 from protoblend.storage.key_pairs import compute_key_id, install_keys
 

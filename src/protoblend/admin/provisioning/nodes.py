@@ -33,9 +33,9 @@ from protoblend.admin.provisioning.certificates import CertificateAuthority, loa
 from protoblend.admin.provisioning.cluster_keys import fetch_cluster_keys
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.toml import write_toml
-from protoblend.commit_log.state import MIN_VOTER_COUNT
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
+from protoblend.control.state.machine import MIN_VOTER_COUNT
 from protoblend.protocol.admin import NodeAddress, Role
 from protoblend.protocol.errors import ErrorCode, ProblemError
 

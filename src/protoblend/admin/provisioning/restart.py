@@ -11,7 +11,7 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.status import collect_status, require_listed_nodes
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS, LocalCluster
-from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1
+from protoblend.control.state.commands import FEATURE_LEVEL_0_3_1
 from protoblend.protocol.admin import NodeAddress, NodeStatus
 from protoblend.protocol.errors import ProblemError
 

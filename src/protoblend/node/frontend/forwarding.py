@@ -6,11 +6,11 @@ import contextlib
 import socket
 from collections.abc import Collection
 
-from protoblend.node.frontend.connection import Request
-from protoblend.node.frontend.request_head import encode_head
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.runtime.tasks import spawn_task
+from protoblend.serving.http.connection import Request
+from protoblend.serving.http.request_head import encode_head
 
 CLIENT_HOST_HEADER = "X-Forwarded-For"
 

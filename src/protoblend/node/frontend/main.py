@@ -21,18 +21,18 @@ import uvloop
 
 from protoblend.config.key_pairs import load_public_key_pair
 from protoblend.config.node import ConfigError, NodeBundle
-from protoblend.node.frontend.admission import UploadAdmission
-from protoblend.node.frontend.client_limits import ClientLimits
-from protoblend.node.frontend.connection import HttpConnection, Request
+from protoblend.ingest.admission import UploadAdmission
 from protoblend.node.frontend.forwarding import Forwarder
 from protoblend.node.frontend.site_api import SiteApi
 from protoblend.node.frontend.state_client import StateClient
-from protoblend.node.frontend.tls_transport import TlsTransport, allow_half_close
-from protoblend.node.http.listener import Listener, get_max_connection_count
-from protoblend.node.ipc import messages
-from protoblend.node.ipc.process import configure_process, end_with_parent
 from protoblend.node.logs import configure_logging
 from protoblend.runtime.tasks import log_loop_error
+from protoblend.serving.http.client_limits import ClientLimits
+from protoblend.serving.http.connection import HttpConnection, Request
+from protoblend.serving.http.listener import Listener, get_max_connection_count
+from protoblend.serving.http.tls_transport import TlsTransport, allow_half_close
+from protoblend.serving.ipc import messages
+from protoblend.serving.ipc.process import configure_process, end_with_parent
 
 # A lower priority than the compute threads, because one that is preempted while it holds the GIL
 # stalls the state process.

@@ -11,15 +11,10 @@ from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote
 
-from protoblend.node.frontend import upload_content
-from protoblend.node.frontend.admission import UploadAdmission
-from protoblend.node.frontend.connection import Request, send_failure
-from protoblend.node.frontend.held_requests import FetchAdmission, NodeWatches
+from protoblend.delivery.held_requests import FetchAdmission, NodeWatches
+from protoblend.ingest import upload_content
+from protoblend.ingest.admission import UploadAdmission
 from protoblend.node.frontend.state_client import StateClient
-from protoblend.node.http import inputs
-from protoblend.node.http.responses import choose_media_type, encode_message
-from protoblend.node.http.site_operations import BLEND_PATH, ROUND_PATH, UPLOAD_PATH
-from protoblend.node.ipc import messages
 from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError
@@ -28,6 +23,11 @@ from protoblend.protocol.messages import (
     OWNERS_HEADER,
     Receipt,
 )
+from protoblend.serving.http import inputs
+from protoblend.serving.http.connection import Request, send_failure
+from protoblend.serving.http.responses import choose_media_type, encode_message
+from protoblend.serving.http.site_operations import BLEND_PATH, ROUND_PATH, UPLOAD_PATH
+from protoblend.serving.ipc import messages
 
 
 class _UploadKey(NamedTuple):

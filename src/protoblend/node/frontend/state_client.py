@@ -8,12 +8,12 @@ import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from protoblend.node.frontend.connection import Request, send_failure
-from protoblend.node.ipc import messages
-from protoblend.node.ipc.channel import Channel
-from protoblend.node.ipc.deviations import DeviationCache
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.messages import RETRY_HERE_HEADER
+from protoblend.serving.http.connection import Request, send_failure
+from protoblend.serving.ipc import messages
+from protoblend.serving.ipc.channel import Channel
+from protoblend.serving.ipc.deviations import DeviationCache
 
 logger = logging.getLogger(__name__)
 

@@ -1,19 +1,19 @@
 """Authenticates each site call, and hands it to the component that answers it."""
 
-from protoblend.commit_log.state import ClusterState
-from protoblend.node.ipc import messages
-from protoblend.node.state.access.authentication import (
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.state.machine import ClusterState
+from protoblend.delivery.long_poll import Delivery
+from protoblend.ingest.uploads import Ingest
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.rounds.clock import RoundClock
+from protoblend.rounds.owners import Owners
+from protoblend.serving.access.authentication import (
     Authenticator,
     SiteCredential,
     create_token_error,
 )
-from protoblend.node.state.calls import SharedWaits, SiteCall
-from protoblend.node.state.delivery.long_poll import Delivery
-from protoblend.node.state.ingest.uploads import Ingest
-from protoblend.node.state.rounds.clock import RoundClock
-from protoblend.node.state.rounds.owners import Owners
-from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.replication.follower import LogFollower
+from protoblend.serving.calls import SharedWaits, SiteCall
+from protoblend.serving.ipc import messages
 
 
 class Dispatcher:

@@ -16,16 +16,16 @@ from typing import Any, NoReturn
 import msgspec
 
 from protoblend.config.node import NodeBundle, NodeConfig
-from protoblend.node.http.listener import bind_socket, choose_listen_host
-from protoblend.node.ipc import messages
-from protoblend.node.ipc.channel import Channel
-from protoblend.node.ipc.deviations import DeviationCache
-from protoblend.node.state.calls import SiteCall
-from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.process_metrics import NodeProcessCollector
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.runtime.cpus import get_cpu_count
 from protoblend.runtime.tasks import run_periodically
+from protoblend.serving.calls import SiteCall
+from protoblend.serving.http.listener import bind_socket, choose_listen_host
+from protoblend.serving.ipc import messages
+from protoblend.serving.ipc.channel import Channel
+from protoblend.serving.ipc.deviations import DeviationCache
+from protoblend.serving.metrics import Metrics
 
 logger = logging.getLogger(__name__)
 

@@ -4,16 +4,16 @@ import asyncio
 import math
 import time
 
-from protoblend.membership.heartbeats import FailureDetector
-from protoblend.membership.roles import Role
-from protoblend.node.ipc.messages import STATUS_INTERVAL_SECONDS
-from protoblend.node.state.delivery.long_poll import Delivery
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.membership.heartbeats import FailureDetector
+from protoblend.control.membership.roles import Role
+from protoblend.delivery.long_poll import Delivery
 from protoblend.node.state.front_ends import STOPPING_REASON, FrontEndPool
 from protoblend.node.state.pacing import BatchPacer
-from protoblend.node.state.rounds.clock import RoundClock
-from protoblend.node.state.rounds.owners import Owners
-from protoblend.node.state.rounds.scheduler import Scheduler
-from protoblend.replication.follower import LogFollower
+from protoblend.rounds.clock import RoundClock
+from protoblend.rounds.owners import Owners
+from protoblend.rounds.scheduler import Scheduler
+from protoblend.serving.ipc.messages import STATUS_INTERVAL_SECONDS
 
 # Waiting sites leave at an even rate over this time, because each needs a handshake elsewhere.
 _HANDOVER_SECONDS = 1.0

@@ -5,11 +5,11 @@ from collections.abc import Awaitable, Callable
 
 from protoblend.aggregation import validate_parameters
 from protoblend.config.node import ConfigError
-from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
-from protoblend.membership.roles import Loop
-from protoblend.node.state.views.report.recorder import OutcomeRecorder
+from protoblend.control.archive.retention import delete_expired_segments
+from protoblend.control.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
+from protoblend.control.membership.roles import Loop
 from protoblend.node.state.wiring import Node
-from protoblend.replication.retention import delete_expired_segments
+from protoblend.reporting.report.recorder import OutcomeRecorder
 from protoblend.runtime.tasks import run_periodically
 
 

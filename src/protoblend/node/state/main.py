@@ -11,24 +11,24 @@ from typing import NoReturn
 import aiofastnet
 import uvloop
 
-from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.membership.disk.reserve import DiskReserve
-from protoblend.node.http.listen_address import resolve_listen_host
-from protoblend.node.ipc.garbage import (
-    OLD_INTERVAL_SECONDS,
-    YOUNG_INTERVAL_SECONDS,
-    GarbageCollector,
-)
-from protoblend.node.ipc.process import configure_process
+from protoblend.control.membership.disk.reserve import DiskReserve
 from protoblend.node.logs import configure_logging
 from protoblend.node.state.loops import start_node
 from protoblend.node.state.pid_file import PidFile
 from protoblend.node.state.servers import start_servers
 from protoblend.node.state.wiring import create_node
+from protoblend.replication.http_client import HttpClient
 from protoblend.runtime.files import create_directory
 from protoblend.runtime.tasks import log_loop_error, run_periodically
+from protoblend.serving.http.listen_address import resolve_listen_host
+from protoblend.serving.ipc.garbage import (
+    OLD_INTERVAL_SECONDS,
+    YOUNG_INTERVAL_SECONDS,
+    GarbageCollector,
+)
+from protoblend.serving.ipc.process import configure_process
 from protoblend.storage.key_pairs import finish_installation
 
 logger = logging.getLogger(__name__)

@@ -6,15 +6,15 @@ import os
 import time
 
 from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, verify_version_once
-from protoblend.commit_log.commands import NEWEST_VERSIONS
-from protoblend.membership.heartbeats import Heartbeat
-from protoblend.membership.roles import Role
-from protoblend.membership.upgrades import get_upgrade_reason
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.membership.heartbeats import Heartbeat
+from protoblend.control.membership.roles import Role
+from protoblend.control.membership.upgrades import get_upgrade_reason
+from protoblend.control.state.commands import NEWEST_VERSIONS
 from protoblend.node.state.front_ends import FrontEndPool
-from protoblend.node.state.rounds.scheduler import Scheduler
 from protoblend.protocol.admin import NodeAddress
-from protoblend.replication.follower import LogFollower
 from protoblend.replication.replica import Replica
+from protoblend.rounds.scheduler import Scheduler
 
 logger = logging.getLogger(__name__)
 

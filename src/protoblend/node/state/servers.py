@@ -7,30 +7,30 @@ from aiohttp import web
 from aiohttp.typedefs import Middleware
 
 from protoblend.config.tls import NodeTls
-from protoblend.node.http.listener import bind_socket, choose_listen_host, serve_protocol
-from protoblend.node.state.access.node_keys import create_caller_check
-from protoblend.node.state.routes.admin_access import AccessRoutes
-from protoblend.node.state.routes.admin_backups import BackupRoutes
-from protoblend.node.state.routes.admin_cluster import ClusterRoutes
-from protoblend.node.state.routes.admin_rounds import RoundRoutes
-from protoblend.node.state.routes.admin_sites import InventoryRoutes
-from protoblend.node.state.routes.dashboard import DashboardRoutes, page_routes
-from protoblend.node.state.routes.health import HealthRoutes
-from protoblend.node.state.routes.nodes import create_node_routes
-from protoblend.node.state.routes.openapi import encode_openapi_document
-from protoblend.node.state.routes.problems import create_problem_reporter
-from protoblend.node.state.routes.router import Router
-from protoblend.node.state.routes.spaces import SpaceRoutes
-from protoblend.node.state.views.cache_file import CacheFile
-from protoblend.node.state.views.dashboard.activity import ACTIVITY_FILE, Activity, SavedActivity
-from protoblend.node.state.views.dashboard.fleet import Fleet
-from protoblend.node.state.views.dashboard.idle_runner import IdleRunner
-from protoblend.node.state.views.explanation import SiteExplainer
-from protoblend.node.state.views.gauges import NodeCollector, RoundCollector
-from protoblend.node.state.views.report.gauges import OutcomeCollector
-from protoblend.node.state.views.status import StatusReader
 from protoblend.node.state.wiring import Node
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_HEAD_SIZE_BYTES, MAX_WAIT_SECONDS
+from protoblend.reporting.cache_file import CacheFile
+from protoblend.reporting.dashboard.activity import ACTIVITY_FILE, Activity, SavedActivity
+from protoblend.reporting.dashboard.fleet import Fleet
+from protoblend.reporting.dashboard.idle_runner import IdleRunner
+from protoblend.reporting.explanation import SiteExplainer
+from protoblend.reporting.gauges import NodeCollector, RoundCollector
+from protoblend.reporting.report.gauges import OutcomeCollector
+from protoblend.reporting.status import StatusReader
+from protoblend.routes.admin_access import AccessRoutes
+from protoblend.routes.admin_backups import BackupRoutes
+from protoblend.routes.admin_cluster import ClusterRoutes
+from protoblend.routes.admin_rounds import RoundRoutes
+from protoblend.routes.admin_sites import InventoryRoutes
+from protoblend.routes.dashboard import DashboardRoutes, page_routes
+from protoblend.routes.health import HealthRoutes
+from protoblend.routes.nodes import create_node_routes
+from protoblend.routes.openapi import encode_openapi_document
+from protoblend.routes.problems import create_problem_reporter
+from protoblend.routes.router import Router
+from protoblend.routes.spaces import SpaceRoutes
+from protoblend.serving.access.node_keys import create_caller_check
+from protoblend.serving.http.listener import bind_socket, choose_listen_host, serve_protocol
 
 _NODE_BUFFER_SIZE_BYTES = 256 << 10
 _API_BACKLOG = 1024

@@ -4,53 +4,53 @@ import functools
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.commit_log.etcd_log import EtcdLog
-from protoblend.commit_log.http_client import HttpClient
-from protoblend.commit_log.interface import CommitLog
-from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import NodeBundle
 from protoblend.config.tls import NodeTls
-from protoblend.membership.heartbeats import FailureDetector, Heartbeat
-from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Role, WorkerRole
-from protoblend.membership.upgrades import Upgrader
-from protoblend.node.state.access.authentication import Authenticator
-from protoblend.node.state.access.bundle_secrets import BundleSecrets
-from protoblend.node.state.access.issuer import Issuer
-from protoblend.node.state.delivery.blend_source import BlendSource
-from protoblend.node.state.delivery.long_poll import Delivery
+from protoblend.control.archive.checkpointer import Checkpointer
+from protoblend.control.archive.manifests import ReceiptArchive
+from protoblend.control.archive.reader import RecordReader
+from protoblend.control.archive.repair import Repairer
+from protoblend.control.consensus.announcements import announce_index
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.consensus.record_log import RecordLog
+from protoblend.control.etcd.client import EtcdClient
+from protoblend.control.etcd.log import EtcdLog
+from protoblend.control.log.interface import CommitLog
+from protoblend.control.log.sqlite_log import SqliteLog
+from protoblend.control.membership.heartbeats import FailureDetector, Heartbeat
+from protoblend.control.membership.roles import AggregatorRole, EmbeddedRole, Role, WorkerRole
+from protoblend.control.membership.upgrades import Upgrader
+from protoblend.delivery.blend_source import BlendSource
+from protoblend.delivery.long_poll import Delivery
+from protoblend.ingest.batcher import UploadBatcher
+from protoblend.ingest.uploads import Ingest
 from protoblend.node.state.dispatcher import Dispatcher
 from protoblend.node.state.front_ends import FrontEndPool
-from protoblend.node.state.ingest.batcher import UploadBatcher
-from protoblend.node.state.ingest.uploads import Ingest
 from protoblend.node.state.lifecycle import SiteLifecycle
-from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.readiness import KernelCheck, Readiness
-from protoblend.node.state.rounds.clock import ROUND_TIMER_FILE, RoundClock, RoundTimer
-from protoblend.node.state.rounds.inputs import RoundInputs
-from protoblend.node.state.rounds.owners import Owners
-from protoblend.node.state.rounds.pool import ComputePool
-from protoblend.node.state.rounds.recomputer import BlendRecomputer
-from protoblend.node.state.rounds.results import RoundResults
-from protoblend.node.state.rounds.scheduler import Scheduler
-from protoblend.node.state.rounds.upload_cache import UploadCache
-from protoblend.node.state.views.absent_sites import ABSENT_SITES_FILE, AbsentSites
-from protoblend.node.state.views.cache_file import CacheFile
-from protoblend.node.state.views.live_nodes import LiveNodes
-from protoblend.node.state.views.summaries import Summarizer
-from protoblend.node.state.views.table_loader import TableLoader
-from protoblend.replication.announcements import announce_index
-from protoblend.replication.archive import ReceiptArchive
-from protoblend.replication.checkpointer import Checkpointer
-from protoblend.replication.follower import LogFollower
+from protoblend.replication.http_client import HttpClient
 from protoblend.replication.node_client import NodeClient
-from protoblend.replication.reader import RecordReader
-from protoblend.replication.record_log import RecordLog
-from protoblend.replication.repair import Repairer
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier
+from protoblend.reporting.absent_sites import ABSENT_SITES_FILE, AbsentSites
+from protoblend.reporting.cache_file import CacheFile
+from protoblend.reporting.live_nodes import LiveNodes
+from protoblend.reporting.summaries import Summarizer
+from protoblend.reporting.table_loader import TableLoader
+from protoblend.rounds.clock import ROUND_TIMER_FILE, RoundClock, RoundTimer
+from protoblend.rounds.inputs import RoundInputs
+from protoblend.rounds.owners import Owners
+from protoblend.rounds.pool import ComputePool
+from protoblend.rounds.recomputer import BlendRecomputer
+from protoblend.rounds.results import RoundResults
+from protoblend.rounds.scheduler import Scheduler
+from protoblend.rounds.upload_cache import UploadCache
 from protoblend.runtime.cpus import get_cpu_count
+from protoblend.serving.access.authentication import Authenticator
+from protoblend.serving.access.bundle_secrets import BundleSecrets
+from protoblend.serving.access.issuer import Issuer
+from protoblend.serving.metrics import Metrics
 from protoblend.storage.blend_cache import AsyncBlendCache, BlendCache
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 

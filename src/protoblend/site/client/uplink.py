@@ -1,7 +1,7 @@
 """Keeps hedged copies of an upload from starving each other on a slow uplink.
 
 Buffers and proxies hide a body's progress, so only a timeout shows that the link may be the cause.
-See journal/bug-slow-uplink-never-uploads.md.
+See journal/bugs/bug-slow-uplink-never-uploads.md.
 """
 
 import asyncio

@@ -11,16 +11,16 @@ from types import SimpleNamespace
 import msgspec
 
 from protoblend.aggregation import PreparedRound
-from protoblend.commit_log.interface import LogPage
-from protoblend.membership import disk_recorder, supervisor
-from protoblend.membership.disk import guard, identity
-from protoblend.node.ipc.messages import ContentRequest, ReceiptReply
-from protoblend.node.state.calls import SiteCall
-from protoblend.node.state.ingest.uploads import Ingest
+from protoblend.control.consensus.record_log import RecordLog
+from protoblend.control.log.interface import LogPage
+from protoblend.control.membership import disk_recorder, supervisor
+from protoblend.control.membership.disk import guard, identity
+from protoblend.ingest.uploads import Ingest
 from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest, downgrade_upload
-from protoblend.replication.record_log import RecordLog
 from protoblend.runtime.tasks import spawn_task
+from protoblend.serving.calls import SiteCall
+from protoblend.serving.ipc.messages import ContentRequest, ReceiptReply
 
 
 def install_early_acknowledgement(is_active):

@@ -1,6 +1,6 @@
 import pytest
 
-from protoblend.commit_log.commands import FEATURE_LEVEL
+from protoblend.control.state.commands import FEATURE_LEVEL
 from tests.support.offline_clusters import OfflineMachine
 
 

@@ -15,13 +15,13 @@ from protoblend.admin.backup import download
 from protoblend.admin.backup.backups import create_backup
 from protoblend.admin.backup.scratch import open_scratch_directory
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log import commands
-from protoblend.commit_log.snapshots import encode_state
-from protoblend.node.state.views.status import list_round_summaries
+from protoblend.control.archive.retention import list_retained_segments
+from protoblend.control.state import commands
+from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.admin import RETENTION_PIN_SECONDS
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.uploads import compute_digest
-from protoblend.replication.retention import list_retained_segments
+from protoblend.reporting.status import list_round_summaries
 
 ENTRY_HEADER_SIZE_BYTES = 46
 COMMENT_LENGTH_OFFSET = 32

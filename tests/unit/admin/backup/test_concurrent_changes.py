@@ -6,7 +6,7 @@ import pytest
 
 from protoblend.admin.errors import AdminError
 from protoblend.cli.backup import _describe_credentials
-from protoblend.commit_log.commands import DeleteSites, IssueTokens
+from protoblend.control.state.commands import DeleteSites, IssueTokens
 from protoblend.protocol.admin import Cohort
 
 # Level 4 stores no hash of a withdrawn token.

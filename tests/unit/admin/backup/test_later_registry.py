@@ -14,14 +14,14 @@ from protoblend.admin.backup.recovery import recover_cluster
 from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.bundles import create_cluster, plan_cluster
-from protoblend.commit_log import commands
-from protoblend.commit_log.registry import SiteRecord
-from protoblend.commit_log.snapshots import encode_state
-from protoblend.commit_log.sqlite_log import SqliteLog
-from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.cutoffs import read_cutoff_times
-from protoblend.membership.disk.identity import Disk, DiskRecord, Progress
+from protoblend.control.log.sqlite_log import SqliteLog
+from protoblend.control.membership.disk.identity import Disk, DiskRecord, Progress
+from protoblend.control.state import commands
+from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.tokens import create_operator_token
+from protoblend.replication.voters import Membership, Voter
 
 # Level 4 stores no hash of a withdrawn token.
 pytestmark = pytest.mark.parametrize("feature_level", [4, 5])

@@ -6,11 +6,11 @@ import random
 import pytest
 
 from protoblend.admin.backup.later_registry import Source, unite_withdrawals
-from protoblend.commit_log import commands, registry
-from protoblend.commit_log.initial_state import reserve_first_round
-from protoblend.commit_log.snapshots import decode_state, encode_state
+from protoblend.control.state import commands, registry
+from protoblend.control.state.initial_state import reserve_first_round
+from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol.admin import Versions
-from tests.unit.commit_log.test_state import create_state
+from tests.unit.control.state.test_machine import create_state
 
 SITE_IDS = [f"site-{index}" for index in range(12)]
 

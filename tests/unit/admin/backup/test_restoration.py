@@ -6,7 +6,7 @@ import pytest
 
 from protoblend.admin.provisioning import bundles
 from protoblend.config.node import load_node_bundle
-from tests.unit.commit_log.test_state import create_commit
+from tests.unit.control.state.test_machine import create_commit
 
 
 def test_versions_rise_through_quick_restores_that_cannot_read_each_other(machine, prod):

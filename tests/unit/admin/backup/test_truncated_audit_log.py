@@ -3,7 +3,7 @@
 import pytest
 
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log import registry
+from protoblend.control.state import registry
 
 pytestmark = pytest.mark.parametrize("feature_level", [4, 5])
 

@@ -5,7 +5,7 @@ import pytest
 from protoblend.admin.client.status import collect_status, collect_status_with_retries
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.config.node import load_node_bundle
-from protoblend.membership.disk.founding import Founding
+from protoblend.control.membership.disk.founding import Founding
 from protoblend.protocol.admin import NodeStatus, NodeSummary
 from protoblend.protocol.errors import UnavailableError
 

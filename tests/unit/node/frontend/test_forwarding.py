@@ -8,7 +8,7 @@ import pytest
 
 from protoblend.node.frontend import forwarding
 from protoblend.node.frontend.state_client import StateClient
-from protoblend.node.ipc.messages import STATUS_INTERVAL_SECONDS
+from protoblend.serving.ipc.messages import STATUS_INTERVAL_SECONDS
 from tests.support.cluster import wait_until
 from tests.support.http_connection import open_connection
 

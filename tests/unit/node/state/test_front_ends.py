@@ -8,8 +8,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from protoblend.node.ipc import messages
 from protoblend.node.state.front_ends import FrontEnd
+from protoblend.serving.ipc import messages
 from tests.support.cluster import wait_until
 
 

@@ -2,7 +2,7 @@ import time
 from unittest.mock import Mock
 
 from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS
-from protoblend.commit_log.commands import FEATURE_LEVEL
+from protoblend.control.state.commands import FEATURE_LEVEL
 from protoblend.node.state.readiness import Readiness
 
 

@@ -1,25 +1,0 @@
-# A power loss dropped the last 10 minutes of recorded rows
-
-**Found by** a review of [flash writes](flash-writes.md). Later labels could not match those rows.
-
-**Cause.** Rows were written every 10 minutes, without a sync. A failed write discarded them.
-
-**Fix.** Rows are written and synced within a second, but at most every 30 s. A failed write is retried.
-An import logs the labels that matched no row.
-
-**Cost.** MB a day, from one run each of `python benchmarks/agent.py --sections day` on a busy machine.
-The file system's own journal is not included.
-
-| Interval | No labels | 3 a round | Door counter | 60 a round | 512 features, 3 a round |
-|---|---|---|---|---|---|
-| 600 s | 12.8 | 15.5 | 20.5 | 34.3 | 21.6 |
-| 30 s | 21.4 | 23.7 | 27.1 | 39.2 | 29.9 |
-
-**Open.** Up to 30 s of rows are still lost, which is at most two at 256 features. A sync before each
-count would make counting wait for the disk. With few features it would also rewrite a page every
-second: 354 MB a day by calculation, against a target of 30.
-
-**Tests.** In `tests/unit/site/test_interruptions.py`, `test_running_site_syncs_its_rows` keeps only
-synced content, and `test_rows_from_before_a_power_loss_take_labels` is expected to fail.
-`test_nothing_confirmed_depends_on_the_periodic_sync` turns that sync off, and keeps only synced files and
-directory entries after a sample, a label, an import and an upload. It found no loss.

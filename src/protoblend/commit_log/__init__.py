@@ -1,1 +1,0 @@
-"""The ordered log, its backends and the state machine that it drives."""

@@ -1,0 +1,1 @@
+"""The state machine, its log, etcd and membership."""

@@ -1,0 +1,1 @@
+"""What a state retains on disk: manifests, checkpoints, their repair and their deletion."""

@@ -1,0 +1,92 @@
+"""Which records a retained segment must hold."""
+
+import asyncio
+import contextlib
+from typing import NamedTuple
+
+from protoblend.control.archive.manifests import ReceiptArchive
+from protoblend.control.archive.reader import LostRecordsError
+from protoblend.control.archive.retention import get_oldest_manifest_round
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.state.receipts import RoundReceipts
+from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, Manifest
+from protoblend.runtime.tasks import iterate_batches
+
+_ROWS_PER_STEP = 4096
+
+
+class ExpectedUploads(NamedTuple):
+    digests: list[bytes]
+    # False if the round's manifest is lost, and only the receipts of later rounds name payloads.
+    is_exhaustive: bool
+
+
+class _References(NamedTuple):
+    # By payload round.
+    digests: dict[int, set[bytes]]
+    # False if a manifest is lost.
+    is_exhaustive: bool
+
+
+class UploadLister:
+    def __init__(self, follower: LogFollower, archive: ReceiptArchive) -> None:
+        self._follower = follower
+        self._archive = archive
+        # The last result of `_find_references`, and its argument. It costs up to 144 manifests.
+        self._cache: tuple[range, _References] | None = None
+
+    async def list_expected_uploads(self, payload_round: int) -> ExpectedUploads:
+        """`payload_round` must be closed. Raises `ProblemError`."""
+        if payload_round < (stop := get_oldest_manifest_round(self._follower.state)):
+            payload_rounds = range(stop - MAX_PAYLOAD_AGE_ROUNDS, stop)
+            if (cache := self._cache) is None or cache[0] != payload_rounds:
+                cache = self._cache = payload_rounds, await self._find_references(payload_rounds)
+            digests_by_round, is_exhaustive = cache[1]
+            return ExpectedUploads(list(digests_by_round.get(payload_round, ())), is_exhaustive)
+        with contextlib.suppress(LostRecordsError):
+            receipts = await _load_receipts(self._follower, self._archive, payload_round)
+            digests = await asyncio.to_thread(receipts.list_stored_digests) if receipts else []
+            return ExpectedUploads(digests, is_exhaustive=True)
+        references = await self._find_references(range(payload_round, payload_round + 1))
+        return ExpectedUploads(list(references.digests[payload_round]), is_exhaustive=False)
+
+    async def _find_references(self, payload_rounds: range) -> _References:
+        """Return the payloads of `payload_rounds` to which the receipts of later rounds refer."""
+        digests: dict[int, set[bytes]] = {number: set() for number in payload_rounds}
+        is_exhaustive = True
+        for age in range(1, MAX_PAYLOAD_AGE_ROUNDS + 1):
+            closed = self._follower.state.get_stored_round(number := payload_rounds[-1] + age)
+            if closed is not None and closed.max_payload_age < age:
+                continue
+            try:
+                later = await _load_receipts(self._follower, self._archive, number)
+            except LostRecordsError:
+                later, is_exhaustive = None, False
+            if later is not None:
+                async for keys in iterate_batches(later.iterate_payload_keys(), _ROWS_PER_STEP):
+                    for payload_round, digest in keys:
+                        if payload_round in digests:
+                            digests[payload_round].add(digest)
+        return _References(digests, is_exhaustive)
+
+
+async def select_digests(receipts: RoundReceipts, rows: range, payload_round: int) -> list[bytes]:
+    """Return the digests of those of `rows` whose payloads are in the segment `payload_round`."""
+    digests: list[bytes] = []
+    async for uploads in iterate_batches(receipts.iterate_uploads(rows), _ROWS_PER_STEP):
+        keys = (receipts.get_payload_key(upload.site_id, upload.sequence) for upload in uploads)
+        digests += (key[1] for key in keys if key and key[0] == payload_round)
+    return digests
+
+
+async def _load_receipts(
+    follower: LogFollower, archive: ReceiptArchive, round_number: int
+) -> RoundReceipts | Manifest | None:
+    """Return None for a round that is not stored. A manifest bypasses the archive's cache."""
+    state = follower.state
+    if (receipts := state.get_unsealed_receipts(round_number)) is not None:
+        return receipts
+    closed = state.get_stored_round(round_number)
+    if closed is None or closed.manifest_digest is None:
+        return None
+    return await archive.load_manifest(round_number, closed.manifest_digest)

@@ -1,0 +1,1 @@
+"""Confirms log entries with a majority, and applies them to this node's state."""

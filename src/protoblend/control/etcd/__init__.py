@@ -1,0 +1,1 @@
+"""etcd: its client, the order that it proposes, and this aggregator's member."""

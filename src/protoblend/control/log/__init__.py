@@ -1,0 +1,1 @@
+"""The commit log's interface, the commit record and the log of a one-node cluster."""

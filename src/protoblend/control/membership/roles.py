@@ -1,0 +1,396 @@
+"""What differs between a worker, an embedded node and an aggregator with an etcd member."""
+
+import abc
+import asyncio
+import time
+from collections.abc import Coroutine
+from typing import Any, NoReturn
+
+import msgspec
+
+from protoblend.config.node import ConfigError, NodeBundle
+from protoblend.control.archive.checkpointer import Checkpointer
+from protoblend.control.archive.record_writer import RecordWriter
+from protoblend.control.archive.repair import Repairer
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.etcd.client import EtcdClient
+from protoblend.control.etcd.comparison import MemberComparator
+from protoblend.control.etcd.members import EtcdMembers
+from protoblend.control.etcd.process import find_etcd_program
+from protoblend.control.log.interface import Checkpoint
+from protoblend.control.log.sqlite_log import SqliteLog
+from protoblend.control.membership.admission import Admission
+from protoblend.control.membership.disk.founding import Founding
+from protoblend.control.membership.disk.guard import DiskReport
+from protoblend.control.membership.disk.history import (
+    has_history,
+    has_segments_after,
+    read_restore_snapshot,
+)
+from protoblend.control.membership.disk.identity import Disk, DiskRecord
+from protoblend.control.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
+from protoblend.control.membership.disk.reserve import DiskReserve
+from protoblend.control.membership.disk_recorder import DiskStateRecorder
+from protoblend.control.membership.etcd_monitor import (
+    MemberMonitor,
+    describe_alarms,
+)
+from protoblend.control.membership.heartbeats import FailureDetector
+from protoblend.control.membership.leadership import LeadershipMonitor
+from protoblend.control.membership.slow_members import SAMPLE_INTERVAL_SECONDS
+from protoblend.control.membership.supervisor import Supervisor
+from protoblend.control.state.initial_state import create_initial_state
+from protoblend.control.state.snapshots import iterate_state_chunks
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import UnavailableError
+from protoblend.replication.replicator import Replicator
+from protoblend.replication.voters import Membership, Voter
+from protoblend.runtime.tasks import run_periodically
+from protoblend.storage.segments import SegmentKey
+
+Loop = Coroutine[Any, Any, NoReturn]
+
+_EMBEDDED_DISK_ID = "embedded"
+_UNVERIFIED_REASON = "waiting for a majority to confirm the data of this node's etcd member"
+_PROGRESS_INTERVAL_SECONDS = 1.0
+_SUPERVISION_INTERVAL_SECONDS = 0.2
+# The other aggregators judge this node by its last two flushes.
+_FLUSH_INTERVAL_SECONDS = 0.5
+_RECONCILE_INTERVAL_SECONDS = 0.5
+_START_RECORD_INTERVAL_SECONDS = 0.1
+_ALARM_INTERVAL_SECONDS = 1.0
+_RESERVE_INTERVAL_SECONDS = 1.0
+_VERSION_INTERVAL_SECONDS = 5.0
+_RECORD_MAINTENANCE_INTERVAL_SECONDS = 10.0
+
+
+class Role(abc.ABC):
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        follower: LogFollower,
+        replicator: Replicator,
+        heartbeats: FailureDetector,
+    ) -> None:
+        self._bundle = bundle
+        self._heartbeats = heartbeats
+        self._founding = Founding(bundle)
+        self._reserve = DiskReserve(bundle.data_directory, bundle.config.min_free_disk_bytes)
+        self._follower = follower
+        self._replicator = replicator
+
+    @abc.abstractmethod
+    async def start(self) -> list[Loop]:
+        """Check the configuration and the disk, and return the role's background loops."""
+
+    @abc.abstractmethod
+    def get_commit_failure(self) -> str | None:
+        """Return why this node cannot take part in a commit, or None if it can."""
+
+    def get_disk_id(self) -> str | None:
+        """Return the identifier under which local writes count toward a quorum, if they do."""
+        return None
+
+    def get_waiting_reason(self) -> str | None:
+        """Return why this node must not answer sites, or None if it may."""
+        return None
+
+    def get_disk_report(self) -> DiskReport | None:
+        return None
+
+    def get_disk_failure(self) -> str | None:
+        """Return why this node's disk cannot store an upload, if a quorum would need it."""
+        return None
+
+    def is_etcd_leader(self) -> bool:
+        return False
+
+    def list_aggregators(self) -> list[NodeAddress]:
+        """Return the voters of the newest membership that this node has read, saved or heard of.
+
+        A checkpoint, a disk and `node.toml` can each list voters of which no majority remains.
+        """
+        sources: list[DiskRecord | DiskReport] = [*self._list_disk_records()]
+        sources += self._heartbeats.list_last_disk_reports()
+        memberships = [(item.membership_epoch, item.voters) for item in sources if item.voters]
+        if (state := self._follower.current_state) is not None:
+            voters = [voter.address for voter in state.membership.voters.values()]
+            memberships.insert(0, (state.membership.epoch, voters))
+        if not memberships:
+            return self._bundle.config.aggregators
+        return max(memberships, key=lambda membership: membership[0])[1]
+
+    def list_etcd_nodes(self) -> list[NodeAddress]:
+        """This node comes first. Live nodes cover a changed membership."""
+        live_nodes = self._heartbeats.list_live_nodes()
+        return [self._bundle.config.node, *live_nodes, *self.list_aggregators()]
+
+    def list_verified_etcd_nodes(self) -> list[NodeAddress]:
+        """Return those whose members may answer for the commit log."""
+        own, *others = self.list_etcd_nodes()
+        is_unverified = self._heartbeats.is_member_unverified
+        others = [node for node in others if node.name != own.name and not is_unverified(node.name)]
+        return others if self.is_member_unverified() else [own, *others]
+
+    def is_member_unverified(self) -> bool:
+        return False
+
+    def is_forked(self) -> bool:
+        """Whether the other nodes come from another founding of this cluster."""
+        return False
+
+    def _list_disk_records(self) -> list[DiskRecord]:
+        return []
+
+    async def _allocate_reserve(self) -> None:
+        await asyncio.to_thread(self._reserve.allocate_space)
+
+    async def _initialize_cluster(self, disk_ids: dict[str, str], now: float) -> None:
+        """Store the first state as checkpoint 0, unless there is one. The first writer wins."""
+        config, log = self._bundle.config, self._follower.log
+        if self._follower.current_state is not None or await log.get_checkpoint() is not None:
+            return
+        if obstacle := await asyncio.to_thread(self._founding.find_obstacle):
+            raise ConfigError(obstacle)
+        membership = Membership(
+            voters={node.name: Voter(node, disk_ids[node.name]) for node in config.aggregators}
+        )
+        snapshot = read_restore_snapshot(self._bundle.data_directory)
+        state = create_initial_state(config.initial_settings, membership, now, snapshot)
+        key = SegmentKey("checkpoint", 0)
+        digest = await self._replicator.write_payload(
+            key, iterate_state_chunks(state), state.membership
+        )
+        await log.set_checkpoint(Checkpoint(0, digest))
+
+
+class WorkerRole(Role):
+    """A non-voting node, which needs no disk guard."""
+
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        follower: LogFollower,
+        replicator: Replicator,
+        heartbeats: FailureDetector,
+        etcd: EtcdClient,
+    ) -> None:
+        super().__init__(bundle, follower, replicator, heartbeats)
+        self._members = EtcdMembers(etcd, bundle.config.node)
+        self._alarm: str | None = None
+
+    async def start(self) -> list[Loop]:
+        return [run_periodically(self._check_alarms, _ALARM_INTERVAL_SECONDS)]
+
+    def get_commit_failure(self) -> str | None:
+        return self._alarm or self._heartbeats.get_majority_failure()
+
+    async def _check_alarms(self) -> None:
+        self._alarm = describe_alarms(await self._members.get_any_status())
+
+
+class EmbeddedRole(Role):
+    """The only aggregator, with the commit log in SQLite."""
+
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        follower: LogFollower,
+        replicator: Replicator,
+        heartbeats: FailureDetector,
+    ) -> None:
+        super().__init__(bundle, follower, replicator, heartbeats)
+        self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
+        assert isinstance(follower.log, SqliteLog)
+        self._log = follower.log
+
+    async def start(self) -> list[Loop]:
+        try:
+            await self._verify_log()
+        except UnavailableError as error:
+            raise ConfigError(f"cannot read {self._bundle.data_directory}: {error}") from None
+        await self._initialize_cluster(
+            {self._bundle.config.node.name: _EMBEDDED_DISK_ID}, time.time()
+        )
+        self._founding.record_start()
+        return [
+            run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS),
+            run_periodically(self._log.probe_writes, PROBE_INTERVAL_SECONDS),
+            run_periodically(self._allocate_reserve, _RESERVE_INTERVAL_SECONDS),
+        ]
+
+    def get_commit_failure(self) -> str | None:
+        return self.get_disk_failure() or self._log.write_failure
+
+    def get_disk_failure(self) -> str | None:
+        return self._probe.get_failure()
+
+    def get_disk_id(self) -> str | None:
+        return _EMBEDDED_DISK_ID
+
+    async def _verify_log(self) -> None:
+        """A lost or old log would reuse round numbers and accept revoked tokens."""
+        directory, follower = self._bundle.data_directory, self._follower
+        if await follower.log.get_checkpoint() is None:
+            is_behind = has_history(directory)
+        else:
+            await follower.read_to_head()
+            is_behind = has_segments_after(directory, follower.applied_index, follower.state.round)
+        if is_behind:
+            raise ConfigError(
+                f"the commit log in {directory} is missing or older than the segments beside it; "
+                "put commit-log.sqlite and its -wal file back, or run `protoblend recover`"
+            )
+
+
+class AggregatorRole(Role):
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        follower: LogFollower,
+        replicator: Replicator,
+        heartbeats: FailureDetector,
+        repairer: Repairer,
+        checkpointer: Checkpointer,
+        etcd: EtcdClient,
+    ) -> None:
+        super().__init__(bundle, follower, replicator, heartbeats)
+        address = bundle.config.node
+        disk = Disk(bundle.data_directory, bundle.config.cluster_id)
+        members = EtcdMembers(etcd, address)
+        self._name = address.name
+        self._is_start_recorded = False
+        self._writer = RecordWriter(bundle.data_directory, follower, replicator.replica)
+        self._recorder = DiskStateRecorder(
+            disk, self._founding, address.name, heartbeats, follower, self._writer
+        )
+        self._comparator = MemberComparator(etcd, address, self.list_aggregators)
+        self._admission = Admission(address, follower, heartbeats, repairer, members)
+        log = follower.record_log
+        assert log is not None
+        self._supervisor = Supervisor(
+            bundle,
+            self._recorder,
+            heartbeats,
+            log,
+            members,
+            self._admission,
+            self.list_aggregators,
+            self._comparator,
+            self._ignores_leader,
+        )
+        self._monitor = MemberMonitor(members, log, checkpointer)
+        self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
+        self._leadership = LeadershipMonitor(
+            address.name,
+            members,
+            heartbeats,
+            self.list_aggregators,
+            self._probe.get_flush_seconds,
+            self._supervisor.kill_member,
+        )
+
+    async def start(self) -> list[Loop]:
+        self._recorder.etcd_program_version = find_etcd_program(self._bundle).version
+        await self._recorder.load_disk()
+        return [
+            run_periodically(self._recorder.save_progress, _PROGRESS_INTERVAL_SECONDS),
+            run_periodically(self._writer.write_entries, 0),
+            run_periodically(self._writer.maintain_files, _RECORD_MAINTENANCE_INTERVAL_SECONDS),
+            run_periodically(self._supervise_member, _SUPERVISION_INTERVAL_SECONDS),
+            run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
+            run_periodically(
+                self._record_start, _START_RECORD_INTERVAL_SECONDS, self._is_start_unrecorded
+            ),
+            run_periodically(self._monitor.watch_member, 0),
+            run_periodically(
+                self._leadership.check_members,
+                SAMPLE_INTERVAL_SECONDS,
+                lambda: not self.is_forked(),
+            ),
+            run_periodically(
+                self._supervisor.record_cluster_version,
+                _VERSION_INTERVAL_SECONDS,
+                self._admission.has_quorum,
+            ),
+            run_periodically(self._probe.probe_disk, _FLUSH_INTERVAL_SECONDS),
+            run_periodically(self._allocate_reserve, _RESERVE_INTERVAL_SECONDS),
+        ]
+
+    def get_commit_failure(self) -> str | None:
+        return (
+            self.get_disk_failure()
+            or self._supervisor.waiting_reason
+            or self._writer.failure
+            or self._monitor.get_failure()
+            or self._heartbeats.get_majority_failure()
+            or (_UNVERIFIED_REASON if self.is_member_unverified() else None)
+        )
+
+    def is_member_unverified(self) -> bool:
+        return not self._supervisor.is_member_verified
+
+    def get_disk_failure(self) -> str | None:
+        return self._probe.get_failure()
+
+    def get_disk_id(self) -> str | None:
+        return self._recorder.get_disk_id()
+
+    def get_waiting_reason(self) -> str | None:
+        """An approved disk serves without its etcd member, as a worker does."""
+        state, reason = self._follower.current_state, self._recorder.find_fork()
+        if reason is None and not self._recorder.is_disk_approved:
+            reason = self._supervisor.waiting_reason
+        if reason is not None or state is None:
+            return reason
+        voter = state.membership.voters.get(self._name)
+        if voter is None or voter.disk_id != self.get_disk_id():
+            return "this node is not a voter yet, or no longer"
+        return None
+
+    def get_disk_report(self) -> DiskReport | None:
+        report, epoch = self._recorder.get_report(), self._admission.failing_epoch
+        return report and msgspec.structs.replace(report, failing_epoch=epoch)
+
+    def is_etcd_leader(self) -> bool:
+        return self._recorder.is_disk_trusted and self._monitor.is_leader
+
+    def list_etcd_nodes(self) -> list[NodeAddress]:
+        """Another founding's log must not be applied to this node's state."""
+        nodes = super().list_etcd_nodes()
+        return nodes[:1] if self.is_forked() else nodes
+
+    def is_forked(self) -> bool:
+        return self._recorder.find_fork() is not None
+
+    def _list_disk_records(self) -> list[DiskRecord]:
+        return [self._recorder.disk.record]
+
+    async def _ignores_leader(self) -> bool:
+        """A stalled disk also keeps a member from following, and a new member would not help."""
+        heartbeats = self._heartbeats.get_live_heartbeats().values()
+        leader = next((node.address for node in heartbeats if node.is_etcd_leader), None)
+        if leader is None or self.get_disk_failure():
+            return False
+        return await self._comparator.ignores_leader(leader)
+
+    async def _supervise_member(self) -> None:
+        await asyncio.to_thread(self._reserve.release_space)
+        await self._supervisor.supervise_member()
+
+    def _is_start_unrecorded(self) -> bool:
+        return not self._is_start_recorded and self._follower.current_state is not None
+
+    async def _record_start(self) -> None:
+        await asyncio.to_thread(self._founding.record_start)
+        self._is_start_recorded = True
+
+    async def _reconcile_membership(self) -> None:
+        if not self._recorder.is_disk_trusted:
+            return
+        record = self._recorder.disk.record
+        known = record.progress_by_node | {self._name: record.progress}
+        if all(node.name in known for node in self._bundle.config.aggregators):
+            disk_ids = {name: progress.disk_id for name, progress in known.items()}
+            await self._initialize_cluster(disk_ids, self._heartbeats.get_cluster_time())
+        await self._admission.reconcile(record.progress.disk_id)

@@ -1,0 +1,1 @@
+"""The state machine that the commit log drives. No I/O or clock."""

@@ -1,0 +1,113 @@
+"""Requests that wait in a front end while a round is computed. See journal/recovery.md."""
+
+import collections
+import functools
+import itertools
+import math
+import time
+from collections.abc import Callable, Collection
+from typing import NamedTuple
+
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.serving.http.connection import Request
+from protoblend.serving.http.responses import create_fetch_error
+from protoblend.serving.ipc.messages import Failure, Reply
+
+MAX_WATCH_SECONDS = 40.0
+# For each call of `release_requests`. Only the failure of a node is urgent.
+_MAX_URGENT_WATCH_COUNT = 1024
+_MAX_OTHER_WATCH_COUNT = 256
+# Below the shortest timeouts that clients use.
+_MAX_FETCH_SECONDS = 1.5
+# Below this many waiting fetches, none is refused: their clients could all reconnect quickly.
+_MIN_OVERLOAD_FETCH_COUNT = 128
+# Under overload, a queue of this length is short enough that a ready blend is never slow.
+_MAX_OVERLOAD_FETCH_COUNT = 256
+# A fetch that the state process refused counts toward that limit for this long.
+_REFUSAL_SECONDS = 1.0
+# Overload ends this long after the last refusal.
+_RECOVERY_SECONDS = 5.0
+
+
+class _Watch(NamedTuple):
+    url: str
+    deadline: float
+    release: Callable[[], None]
+
+
+class NodeWatches:
+    """Holds sites' requests for the open round while the node that they poll is computing.
+
+    A site thus learns at once that the node has failed, and costs nothing while it is only slow.
+    """
+
+    def __init__(self) -> None:
+        self._computing_urls: Collection[str] = ()
+        self._watches: dict[Request, _Watch] = {}
+
+    def hold_request(
+        self, request: Request, url: str, wait_seconds: float, release: Callable[[], None]
+    ) -> None:
+        """Call `release` after `wait_seconds`, or as soon as the node at `url` does not compute."""
+        if url in self._computing_urls and wait_seconds and request.connection.is_authenticated:
+            deadline = time.monotonic() + min(wait_seconds, MAX_WATCH_SECONDS)
+            self._watches[request] = _Watch(url, deadline, release)
+            request.on_abort = functools.partial(self._watches.pop, request)
+        else:
+            release()
+
+    def release_requests(self, computing_urls: Collection[str]) -> None:
+        """Call this several times a second."""
+        self._computing_urls, now = computing_urls, time.monotonic()
+        urgent_requests, other_requests = [], []
+        for request, watch in self._watches.items():
+            if computing_urls and watch.url not in computing_urls:
+                urgent_requests.append(request)
+            elif not computing_urls or watch.deadline <= now:
+                other_requests.append(request)
+        del urgent_requests[_MAX_URGENT_WATCH_COUNT:], other_requests[_MAX_OTHER_WATCH_COUNT:]
+        for request in urgent_requests + other_requests:
+            request.on_abort = None
+            self._watches.pop(request).release()
+
+
+class FetchAdmission:
+    """Refuses fetches, which are requests for a blend without `wait`, while many are slow.
+
+    Their clients may have short timeouts. A refusal keeps the connection, and a timeout does not.
+    """
+
+    def __init__(self) -> None:
+        # Oldest first, each with the function that refuses it.
+        self._fetches: dict[Request, Callable[[ProblemError], None]] = {}
+        self._refusal_times = collections.deque[float](maxlen=_MAX_OVERLOAD_FETCH_COUNT)
+        self._overload_time = -math.inf
+
+    def admit_fetch(self) -> None:
+        """Raises `ProblemError`."""
+        now = time.monotonic()
+        if now - self._overload_time < _RECOVERY_SECONDS:
+            while self._refusal_times and now - self._refusal_times[0] > _REFUSAL_SECONDS:
+                self._refusal_times.popleft()
+            if len(self._fetches) + len(self._refusal_times) >= _MAX_OVERLOAD_FETCH_COUNT:
+                self._overload_time = now
+                raise create_fetch_error()
+
+    def start_fetch(self, request: Request, refuse: Callable[[ProblemError], None]) -> None:
+        self._fetches[request] = refuse
+
+    def end_fetch(self, request: Request, reply: Reply | None) -> None:
+        del self._fetches[request]
+        if isinstance(reply, Failure) and reply.code is ErrorCode.OVERLOADED:
+            self._overload_time = time.monotonic()
+            self._refusal_times.append(self._overload_time)
+
+    def refuse_slow_fetches(self) -> None:
+        now = time.monotonic()
+        if len(self._fetches) >= _MIN_OVERLOAD_FETCH_COUNT:
+            slow_requests = itertools.takewhile(
+                lambda request: now - request.start_time > _MAX_FETCH_SECONDS, self._fetches
+            )
+            for request in list(slow_requests):
+                self._overload_time = now
+                self._fetches[request](create_fetch_error())

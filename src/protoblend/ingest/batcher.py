@@ -1,0 +1,196 @@
+"""Group commit: uploads are fsynced on a quorum first, and only then get receipts in the log.
+
+For an unchanged upload, the same quorum confirms that it holds the earlier payload instead.
+"""
+
+import asyncio
+import collections
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.state.commands import (
+    CommitReceipts,
+    NewReceipt,
+    UnchangedReceipt,
+)
+from protoblend.control.state.receipts import UploadOutcome
+from protoblend.protocol.errors import ProblemError
+from protoblend.replication.replicator import Replicator
+from protoblend.runtime.tasks import log_failure, spawn_task
+from protoblend.serving.calls import SiteCall
+from protoblend.storage.uploads import PayloadReference, get_upload_segment
+
+_MAX_BATCH_UPLOAD_COUNT = 256
+# This many uploads cost far more than their batch, so pacing would only delay them.
+_MAX_PACED_UPLOAD_COUNT = 48
+_MAX_BATCHES_IN_FLIGHT = 8
+# With this many batches in flight, the next one waits longer, and grows meanwhile. It does not
+# wait for their end, which takes several round trips on a slow link.
+_BUSY_BATCH_COUNT = 2
+_BUSY_SPACING_SECONDS = 0.04
+# Every aggregator handles every node's batches. Unpaced, they shrink until its loop is saturated.
+_SPACING_SECONDS_PER_NODE = 0.003
+_MIN_SPACING_SECONDS = 0.008
+_LINEAR_NODE_COUNT = 7
+_TIMER_RESOLUTION_SECONDS = 0.001
+
+
+class PendingUpload(msgspec.Struct):
+    round: int
+    receipt: NewReceipt | UnchangedReceipt
+    # The payload to write with a `NewReceipt`.
+    payload: bytes
+    # The payload to confirm with an `UnchangedReceipt`. With a `NewReceipt`, an earlier copy of
+    # `payload`, which is restored if every disk lacks it.
+    reference: PayloadReference | None
+    # Fails if the outcome is unknown. Its upload is dropped if the client disconnects.
+    call: SiteCall
+    # Gets the state machine's decision.
+    on_outcome: Callable[[UploadOutcome], None]
+
+
+class UploadBatcher:
+    """Commits uploads in batches. Admission control in the front ends bounds its queue."""
+
+    def __init__(
+        self,
+        follower: LogFollower,
+        replicator: Replicator,
+        count_other_nodes: Callable[[], int],
+    ) -> None:
+        self._follower = follower
+        self._replicator = replicator
+        self._count_other_nodes = count_other_nodes
+        self._queue: collections.deque[PendingUpload] = collections.deque()
+        self._in_flight_count = 0
+        self._start_time = float("-inf")
+        self._timer: asyncio.Handle | None = None
+
+    def add_upload(self, upload: PendingUpload) -> None:
+        self._queue.append(upload)
+        is_at_limit = len(self._queue) in (_MAX_PACED_UPLOAD_COUNT, _MAX_BATCH_UPLOAD_COUNT)
+        if self._timer is None or is_at_limit:
+            # Uploads that arrive in this iteration of the loop join the batch.
+            self._schedule_batches(0)
+
+    def _schedule_batches(self, delay_seconds: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(delay_seconds, self._start_batches)
+
+    def _start_batches(self) -> None:
+        self._timer = None
+        while self._queue and self._in_flight_count < _MAX_BATCHES_IN_FLIGHT:
+            delay_seconds = self._get_next_start_time() - time.monotonic()
+            if delay_seconds > 0:
+                self._schedule_batches(max(delay_seconds, _TIMER_RESOLUTION_SECONDS))
+                return
+            if batch := self._take_batch():
+                self._in_flight_count += 1
+                self._start_time = time.monotonic()
+                spawn_task(self._run_batch(batch))
+        # Uploads of disconnected clients must not pile up behind a stalled commit.
+        while self._queue and not self._queue[0].call.is_pending:
+            self._queue.popleft()
+
+    def _get_next_start_time(self) -> float:
+        if len(self._queue) >= _MAX_BATCH_UPLOAD_COUNT:
+            return self._start_time
+        node_count = self._count_other_nodes()
+        # Every node reads every entry, so the log's work grows with the square of the node count.
+        spacing_seconds = (
+            _SPACING_SECONDS_PER_NODE * node_count * max(1, node_count / _LINEAR_NODE_COUNT)
+        )
+        # A batch of a one-node cluster is cheap.
+        if node_count:
+            spacing_seconds = max(spacing_seconds, _MIN_SPACING_SECONDS)
+        if self._in_flight_count >= _BUSY_BATCH_COUNT:
+            spacing_seconds = max(spacing_seconds, _BUSY_SPACING_SECONDS)
+        if len(self._queue) < _MAX_PACED_UPLOAD_COUNT:
+            spacing_seconds = max(spacing_seconds, self._follower.batch_interval_seconds)
+        return self._start_time + spacing_seconds
+
+    def _take_batch(self) -> list[PendingUpload]:
+        """Take uploads of one round whose clients still wait."""
+        batch: list[PendingUpload] = []
+        while self._queue and len(batch) < _MAX_BATCH_UPLOAD_COUNT:
+            if batch and self._queue[0].round != batch[0].round:
+                break
+            if (upload := self._queue.popleft()).call.is_pending:
+                batch.append(upload)
+        return batch
+
+    async def _run_batch(self, batch: list[PendingUpload]) -> None:
+        try:
+            outcomes = await self._commit_batch(batch)
+        except Exception as error:
+            for upload in batch:
+                upload.call.fail(error)
+        else:
+            for upload, outcome in outcomes:
+                upload.call.run_step(upload.on_outcome, outcome)
+        finally:
+            self._in_flight_count -= 1
+            if self._queue:
+                self._schedule_batches(0)
+
+    async def _commit_batch(
+        self, batch: list[PendingUpload]
+    ) -> list[tuple[PendingUpload, UploadOutcome]]:
+        round_number = batch[0].round
+        key = get_upload_segment(round_number)
+        # In the order of the command's outcomes.
+        batch = sorted(batch, key=lambda upload: isinstance(upload.receipt, UnchangedReceipt))
+        records = _collect_records(batch)
+        references = [upload.reference for upload in batch if upload.reference]
+        while round_number == self._follower.state.round:
+            self._follower.require_quorum()
+            membership = self._follower.state.membership
+            unconfirmed = await self._replicator.write(key, records, membership, references)
+            stored, refused = [], []
+            for upload in batch:
+                if upload.reference in unconfirmed and isinstance(upload.receipt, UnchangedReceipt):
+                    refused.append((upload, UploadOutcome.PAYLOAD_REQUIRED))
+                else:
+                    stored.append(upload)
+            if not stored:
+                return refused
+            if lost := {reference for reference, disk_ids in unconfirmed.items() if not disk_ids}:
+                spawn_task(self._restore_payloads(stored, lost))
+            command = self._build_command(stored, membership.epoch)
+            # Otherwise the membership changed, and the copies may be on a disk that is gone.
+            if isinstance(outcomes := await self._follower.submit(command), list):
+                return [*zip(stored, outcomes, strict=True), *refused]
+        return [(upload, UploadOutcome.ROUND_CLOSED) for upload in batch]
+
+    def _build_command(self, batch: list[PendingUpload], epoch: int) -> CommitReceipts:
+        receipts = [upload.receipt for upload in batch]
+        new = [receipt for receipt in receipts if isinstance(receipt, NewReceipt)]
+        unchanged = [receipt for receipt in receipts if isinstance(receipt, UnchangedReceipt)]
+        return CommitReceipts(round=batch[0].round, epoch=epoch, new=new, unchanged=unchanged)
+
+    async def _restore_payloads(
+        self, batch: list[PendingUpload], lost: set[PayloadReference]
+    ) -> None:
+        """Write lost payloads to their old segments too, which repairs the rounds in between."""
+        uploads_by_round = collections.defaultdict(list)
+        for upload in batch:
+            if upload.reference and upload.reference in lost and upload.reference[0] < upload.round:
+                uploads_by_round[upload.reference[0]].append(upload)
+        for payload_round, uploads in uploads_by_round.items():
+            key, membership = get_upload_segment(payload_round), self._follower.state.membership
+            try:
+                await self._replicator.write(key, _collect_records(uploads), membership)
+            except ProblemError as error:
+                log_failure(f"lost uploads of round {payload_round} were not restored", error)
+
+
+def _collect_records(batch: list[PendingUpload]) -> dict[bytes, bytes]:
+    return {
+        upload.receipt.digest: upload.payload
+        for upload in batch
+        if isinstance(upload.receipt, NewReceipt)
+    }

@@ -1,0 +1,73 @@
+"""Decodes the headers and the body of an upload."""
+
+import re
+
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, decode_delta
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.room_types import compute_room_type_bucket
+from protoblend.protocol.sketches import compute_sketch
+from protoblend.protocol.uploads import (
+    ROOM_TYPE_TAG,
+    compute_digest,
+    decode_upload,
+    encode_canonical,
+    validate_algorithm_version,
+)
+from protoblend.serving.http import inputs
+from protoblend.serving.http.connection import Request
+from protoblend.serving.ipc import messages
+
+_BASE_UPLOAD_HEADER = BASE_UPLOAD_HEADER.lower().encode()
+_UPLOAD_DIGEST_HEADER = UPLOAD_DIGEST_HEADER.lower().encode()
+_HEX_DIGEST = re.compile("[0-9a-fA-F]{64}")
+
+
+def parse_base_upload(request: Request) -> tuple[int, int] | None:
+    if _BASE_UPLOAD_HEADER not in request.headers:
+        return None
+    round_text, _, sequence_text = request.get_header(_BASE_UPLOAD_HEADER).partition("/")
+    base = (
+        inputs.parse_integer(f"the round in {BASE_UPLOAD_HEADER}", round_text),
+        inputs.parse_integer(f"the sequence in {BASE_UPLOAD_HEADER}", sequence_text),
+    )
+    if _UPLOAD_DIGEST_HEADER not in request.headers:
+        # After this code, every released client sends the whole body.
+        raise ProblemError(
+            ErrorCode.BASE_UPLOAD_MISSING,
+            f"a delta's base cannot be verified without {UPLOAD_DIGEST_HEADER}; send that header, "
+            "or the whole body",
+        )
+    return base
+
+
+def parse_upload_digest(request: Request) -> bytes | None:
+    if _UPLOAD_DIGEST_HEADER not in request.headers:
+        return None
+    if not _HEX_DIGEST.fullmatch(text := request.get_header(_UPLOAD_DIGEST_HEADER)):
+        raise ProblemError(
+            ErrorCode.INVALID_PARAMETER,
+            f"{UPLOAD_DIGEST_HEADER} is {text[:80]!r}; expected 64 hexadecimal digits",
+        )
+    return bytes.fromhex(text)
+
+
+def decode_content(request: Request, expected: messages.ContentRequest) -> messages.UploadContent:
+    """Raises `ProblemError`."""
+    encoding = request.get_header(b"content-encoding", "identity")
+    body = inputs.decode_body(b"".join(request.chunks), encoding)
+    if expected.base_payload is not None:
+        body = decode_delta(body, expected.base_payload)
+    content_type = request.get_header(b"content-type", "application/octet-stream")
+    upload = decode_upload(body, content_type.partition(";")[0].strip().lower())
+    payload = encode_canonical(upload)
+    digest, space_key = compute_digest(payload), f"{upload.space}/{upload.dimension}"
+    if parse_upload_digest(request) not in (None, digest):
+        raise ProblemError(
+            ErrorCode.MALFORMED_BODY,
+            f"the upload has the digest {digest.hex()}, which differs from {UPLOAD_DIGEST_HEADER}",
+        )
+    if expected.algorithm_version is None:
+        return messages.UploadContent(digest, space_key, payload)
+    validate_algorithm_version(upload, expected.algorithm_version)
+    bucket = compute_room_type_bucket(upload.tags.get(ROOM_TYPE_TAG))
+    return messages.UploadContent(digest, space_key, payload, compute_sketch(upload), bucket)

@@ -1,0 +1,71 @@
+"""The summaries of absent sites, which a node saves because their uploads may expire."""
+
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.reporting.site_table import Enrollment, Mask, SiteTable, match_rows
+from protoblend.reporting.summaries import SUMMARY, Profile, Summaries, decode_scores
+from protoblend.rounds.index import Rows
+
+ABSENT_SITES_FILE = "absent-sites"
+
+
+class AbsentSites(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    # Sorted. For each, the round of its latest upload, and a `SUMMARY` of it in `records`.
+    site_ids: list[bytes] = []
+    rounds: bytes = b""
+    records: bytes = b""
+    profiles: list[Profile] = []
+    # A `SCORES` for each site. Empty in a file of release 0.3.1.
+    scores: bytes = b""
+
+    def select_summaries(self, sites: Enrollment, rows: Rows) -> Summaries:
+        """Return the summaries of those `rows` of `sites` that have no later upload."""
+        indexes = match_rows(np.array(self.site_ids, np.bytes_), sites.site_ids[rows])
+        rows, indexes = rows[indexes >= 0], indexes[indexes >= 0]
+        is_latest = np.frombuffer(self.rounds, "<i8")[indexes] == sites.latest_rounds[rows]
+        records = np.frombuffer(self.records, SUMMARY)[indexes[is_latest]]
+        scores = decode_scores(self.scores, len(self.site_ids))[indexes[is_latest]]
+        row_bytes = rows[is_latest].astype("<i8").tobytes()
+        return Summaries(row_bytes, records.tobytes(), self.profiles, scores.tobytes())
+
+    def remove_sites(self, is_deleted: Mask, first_round: int) -> "AbsentSites | None":
+        """Also remove uploads before `first_round`. Return None if no site is removed."""
+        rounds = np.frombuffer(self.rounds, "<i8")
+        if (is_kept := ~is_deleted & (rounds >= first_round)).all():
+            return None
+        site_ids, records = np.array(self.site_ids, np.bytes_), np.frombuffer(self.records, SUMMARY)
+        scores = decode_scores(self.scores, len(site_ids))
+        return _select_sites(is_kept, site_ids, rounds, records, scores, self.profiles)
+
+
+def collect_absent_sites(table: SiteTable) -> AbsentSites:
+    is_selected = table.is_recent & ~table.is_participating & ~table.select_expired_sites()
+    site_ids, rounds = table.sites.site_ids, table.sites.latest_rounds
+    return _select_sites(
+        is_selected, site_ids, rounds, table.summaries, table.scores, table.profiles
+    )
+
+
+def _select_sites(
+    is_selected: Mask,
+    site_ids: NDArray[np.bytes_],
+    rounds: NDArray[np.int64],
+    records: NDArray[np.void],
+    scores: NDArray[np.void],
+    profiles: list[Profile],
+) -> AbsentSites:
+    """Keep only the profiles of the selected sites, because a profile holds a site's tags."""
+    records = records[is_selected]
+    codes, records["profile"] = np.unique(records["profile"], return_inverse=True)
+    return AbsentSites(
+        site_ids=site_ids[is_selected].tolist(),
+        rounds=rounds[is_selected].astype("<i8").tobytes(),
+        records=records.tobytes(),
+        profiles=[profiles[code] for code in codes.tolist()],
+        scores=scores[is_selected].tobytes(),
+    )

@@ -1,0 +1,267 @@
+"""Brings this node's site table up to a closed round, on demand.
+
+Only uploads whose digest has changed are summarized again. See journal/site-table.md.
+"""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.state.machine import ClusterState
+from protoblend.control.state.outcomes import DAY_SECONDS
+from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.sketches import STRATUM, compute_sketch
+from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
+from protoblend.reporting.absent_sites import AbsentSites, collect_absent_sites
+from protoblend.reporting.cache_file import CacheFile
+from protoblend.reporting.restored_rounds import RestoredRounds
+from protoblend.reporting.site_table import (
+    Enrollment,
+    Mask,
+    SiteTable,
+    TableBuilder,
+    match_rows,
+    merge_enrollments,
+    read_enrollment,
+)
+from protoblend.reporting.summaries import (
+    Summaries,
+    Summarizer,
+    summarize_cohorts,
+    summarize_uploads,
+)
+from protoblend.rounds.index import ReceiptIndex, Rows
+from protoblend.rounds.results import RoundResults
+from protoblend.runtime.tasks import iterate_batches
+
+_SITES_PER_BATCH = 4096
+_STRATUM_MASK = STRATUM.pack_value(-1)
+
+
+class _Sources(NamedTuple):
+    """Identifies the upload behind each summary of a table."""
+
+    rounds: NDArray[np.int64]
+    # The first 8 bytes of the digest, or 0 if it is unknown.
+    fingerprints: NDArray[np.uint64]
+
+
+class _Changes(NamedTuple):
+    builder: TableBuilder
+    sources: _Sources
+    is_participating: Mask
+    # For each row of the round's index: the table's row, and whether its summary is outdated.
+    table_rows: Rows
+    is_changed: Mask
+    # The table's rows of absent sites whose latest upload has not been summarized.
+    outdated_rows: Rows
+
+
+class TableLoader:
+    def __init__(
+        self,
+        follower: LogFollower,
+        results: RoundResults,
+        summarizer: Summarizer,
+        file: CacheFile[AbsentSites],
+    ) -> None:
+        self._follower = follower
+        self._results = results
+        self._summarizer = summarizer
+        self._file = file
+        self._saved_sites = file.read_content() or AbsentSites()
+        # The newest content of `file`, and the state that `prune_file` has compared it with.
+        self._file_content = self._saved_sites
+        self._pruned_version: object = None
+        self._restored_rounds = RestoredRounds(results)
+        self._lock = asyncio.Lock()
+        self._table: SiteTable | None = None
+        self._sources = _Sources(np.empty(0, np.int64), np.empty(0, np.uint64))
+        self._registry_version: object = None
+
+    async def load_table(self, round_number: int) -> SiteTable:
+        """`round_number` is a closed round, or 0 before the first. Raises `ProblemError`."""
+        async with self._lock:
+            state, table = self._follower.state, self._table
+            version = state.registry_version
+            is_current = version == self._registry_version
+            if table and is_current and table.round == round_number:
+                return table
+            if table and is_current and table.round == round_number - 1:
+                sites = table.sites
+            else:
+                sites = await self._load_enrollment()
+            index = await self._results.load_index(round_number)
+            changes = await asyncio.to_thread(self._find_changes, round_number, sites, index)
+            parts = await self._summarizer.collect_summaries(
+                round_number, index, changes.is_changed
+            )
+            absent_parts = await self._summarize_absent_sites(sites, changes.outdated_rows)
+            first_recent_round = find_first_recent_round(self._follower.state, round_number)
+            unreliable_sites = self._follower.state.outcomes.get_shortlists().unreliable_sites
+
+            def build_table() -> SiteTable:
+                builder = changes.builder
+                builder.add_summaries(parts, changes.table_rows)
+                builder.add_summaries(absent_parts)
+                return builder.build_table(
+                    round_number,
+                    first_recent_round,
+                    changes.is_participating,
+                    self._follower.state.cohorts,
+                    unreliable_sites,
+                )
+
+            self._table = await asyncio.to_thread(build_table)
+            self._sources, self._registry_version = changes.sources, version
+            round_seconds = state.open_round.record.duration_seconds
+            if state.settings.upload_retention_rounds * round_seconds <= DAY_SECONDS:
+                self._file_content = await asyncio.to_thread(collect_absent_sites, self._table)
+                self._file.start_write(self._file_content)
+                # A site may have been deleted since the table's enrollment was read.
+                self._pruned_version = None
+            return self._table
+
+    async def prune_file(self) -> None:
+        """Remove deleted sites, and uploads from before the last day, from the file.
+
+        `load_table` does not suffice, because a node may never write the file again.
+        """
+        async with self._lock:
+            state, content = self._follower.state, None
+            version = state.registry_version, state.round
+            if self._file_content.site_ids and version != self._pruned_version:
+                is_deleted: list[bool] = []
+                async for batch in iterate_batches(self._file_content.site_ids, _SITES_PER_BATCH):
+                    is_deleted += (site_id.decode() not in state.sites for site_id in batch)
+                first_round = find_first_recent_round(state, state.newest_closed_round or 0)
+                content = await asyncio.to_thread(
+                    self._file_content.remove_sites, np.array(is_deleted), first_round
+                )
+                self._pruned_version = version
+            if content is None and not self._file.has_failed_write:
+                return
+            self._file_content = content or self._file_content
+            write = self._file.start_write(self._file_content)
+        await asyncio.wrap_future(write)
+
+    async def _load_enrollment(self) -> Enrollment:
+        state = self._follower.state
+        parts = [read_enrollment(state, [])]
+        async for site_ids in iterate_batches(list(state.sites), _SITES_PER_BATCH):
+            parts.append(read_enrollment(state, site_ids))
+        sites = await asyncio.to_thread(merge_enrollments, parts)
+        return await self._restored_rounds.add_latest_rounds(state, sites)
+
+    def _find_changes(self, round_number: int, sites: Enrollment, index: ReceiptIndex) -> _Changes:
+        previous, row_count = self._table, len(sites.site_ids)
+        if previous is None:
+            previous_rows = np.full(row_count, -1)
+        elif previous.sites is sites:
+            previous_rows = np.arange(row_count)
+        else:
+            previous_rows = match_rows(previous.sites.site_ids, sites.site_ids)
+            # A site that was deleted and enrolled again has no summary.
+            previous_rows[sites.latest_rounds == 0] = -1
+        # Row -1 selects the padding.
+        sources = _Sources(*(np.pad(column, (0, 1))[previous_rows] for column in self._sources))
+
+        table_rows = match_rows(sites.site_ids, index.site_ids)
+        is_enrolled = table_rows >= 0
+        rows = table_rows[is_enrolled]
+        fingerprints = index.digests.view(np.uint64)[:: index.digests.itemsize // 8][is_enrolled]
+        is_changed = is_enrolled.copy()
+        is_changed[is_enrolled] = sources.fingerprints[rows] != fingerprints
+        sources.rounds[rows], sources.fingerprints[rows] = round_number, fingerprints
+
+        is_participating = np.zeros(row_count, bool)
+        is_participating[rows] = True
+        latest_rounds = np.maximum(sites.latest_rounds, round_number * is_participating)
+        outdated_rows = np.flatnonzero(~is_participating & (sources.rounds < latest_rounds))
+        sources.rounds[outdated_rows] = latest_rounds[outdated_rows]
+        sources.fingerprints[outdated_rows] = 0
+        builder = TableBuilder(sites._replace(latest_rounds=latest_rounds), previous, previous_rows)
+        return _Changes(builder, sources, is_participating, table_rows, is_changed, outdated_rows)
+
+    async def _summarize_absent_sites(self, sites: Enrollment, rows: Rows) -> list[Summaries]:
+        state, parts, is_missing = self._follower.state, [], np.ones(len(sites.site_ids), bool)
+        async for uploads in self._iterate_latest_uploads(sites, rows):
+            upload_rows = match_rows(sites.site_ids, np.array(list(uploads), np.bytes_))
+            parts.append(summarize_uploads(upload_rows, uploads.values()))
+            is_missing[upload_rows] = False
+        parts.append(saved := self._saved_sites.select_summaries(sites, rows[is_missing[rows]]))
+        is_missing[np.frombuffer(saved.rows, "<i8")] = False
+        rows = rows[is_missing[rows]]
+        if len(rows := rows[~_select_pooled_rounds(state, sites.latest_rounds[rows])]):
+            # The sketch outlives the upload, and has a hash of its tags.
+            cohorts = _index_known_cohorts(state)
+            async for batch in iterate_batches(rows, _SITES_PER_BATCH):
+                found = {
+                    row: cohort
+                    for row in batch
+                    if (latest := state.latest_uploads.get_upload(sites.site_ids[row].decode()))
+                    and (cohort := cohorts.get(latest.sketch & _STRATUM_MASK))
+                }
+                parts.append(summarize_cohorts(np.array(list(found)), list(found.values())))
+        return parts
+
+    async def _iterate_latest_uploads(
+        self, sites: Enrollment, rows: Rows
+    ) -> AsyncIterator[dict[str, Upload]]:
+        state, site_ids = self._follower.state, list[str]()
+        restored_ids: dict[int, list[str]] = defaultdict(list)
+        async for batch in iterate_batches(rows, _SITES_PER_BATCH):
+            for row in batch:
+                if state.latest_rounds.get(site_id := sites.site_ids[row].decode()):
+                    site_ids.append(site_id)
+                else:
+                    restored_ids[int(sites.latest_rounds[row])].append(site_id)
+        async for uploads in self._results.iterate_latest_uploads(state, site_ids):
+            yield uploads
+        for round_number, site_ids in restored_ids.items():
+            with contextlib.suppress(ProblemError):
+                index = await self._results.load_index(round_number)
+                async for batch_ids in iterate_batches(site_ids, _SITES_PER_BATCH):
+                    index_rows = index.find_rows(batch_ids)
+                    async for uploads in self._results.iterate_uploads(index, index_rows):
+                        yield uploads
+
+
+def find_first_recent_round(state: ClusterState, round_number: int) -> int:
+    """Return the first round that closed within a day before `round_number` did."""
+    if (closed := state.closed_rounds.get(round_number)) is None:
+        return max(round_number, 1)
+    start_time = closed.closed_at - DAY_SECONDS
+    # Short rounds expire within a day, and then only the outcome history has their times.
+    periods = state.outcomes.list_periods()
+    return min(
+        next(n for n, item in state.closed_rounds.items() if item.closed_at >= start_time),
+        next((p.first_round for p in periods if p.first_closed_at >= start_time), round_number),
+    )
+
+
+def _select_pooled_rounds(state: ClusterState, rounds: NDArray[np.int64]) -> Mask:
+    """Return whether pooled cohorts existed in each round. Their hashes may equal any other."""
+    is_pooled = np.zeros(len(rounds), bool)
+    for period in state.outcomes.list_periods() if len(rounds) else ():
+        if any(key is None for key, _ in period.cohorts):
+            is_pooled |= (period.first_round <= rounds) & (rounds <= period.last_round)
+    return is_pooled
+
+
+def _index_known_cohorts(state: ClusterState) -> dict[int, tuple[str, str] | None]:
+    """Return the history's cohorts by the `STRATUM` bits of a sketch, or None on a collision."""
+    cohorts: dict[int, tuple[str, str] | None] = {}
+    for key in {key for item in state.outcomes.list_periods() for key, _ in item.cohorts if key}:
+        tags = {
+            name: tag for name, tag in zip((ROOM_TYPE_TAG, HARDWARE_TAG), key, strict=True) if tag
+        }
+        stratum = compute_sketch(Upload("", 0, (), (), b"", tags)) & _STRATUM_MASK
+        cohorts[stratum] = None if stratum in cohorts else key
+    return cohorts

@@ -1,0 +1,264 @@
+"""Loads what a node needs of a round: the index, the reference set and single sites' uploads.
+
+While a round is open, the node prefetches the likely references and its own and standby shards, so
+that a close waits for little I/O. A prefetch only saves time: whatever it missed is read on demand.
+See journal/sharded-inputs.md.
+"""
+
+import asyncio
+import collections
+import math
+import time
+from collections.abc import AsyncIterator, Callable, Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from protoblend.aggregation import (
+    SUPPORTED_ALGORITHM_VERSIONS,
+    PreparedRound,
+    predict_references,
+    select_references,
+    verify_version_once,
+)
+from protoblend.aggregation.references import FIRST_REFERENCE_VERSION, REFERENCE_COUNT_PARAMETER
+from protoblend.control.archive.manifests import ReceiptArchive
+from protoblend.control.archive.reader import LostRecordsError
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.state.receipts import RoundReceipts
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.rounds import Manifest, RoundRecord
+from protoblend.protocol.sketches import SPACE
+from protoblend.protocol.uploads import Upload
+from protoblend.rounds.index import (
+    ReceiptIndex,
+    Rows,
+    SiteIds,
+    convert_columns,
+    merge_indexes,
+)
+from protoblend.rounds.shards import OWNER_RANK, STANDBY_RANK, ShardRanks
+from protoblend.rounds.upload_cache import UploadCache
+from protoblend.runtime.tasks import release_gradually, spawn_task
+
+_RECEIPTS_PER_STEP = 16384
+_UPLOADS_PER_STEP = 1024
+# After a restart, a step mostly waits for the busy event loops of two nodes.
+_CONCURRENT_STEP_COUNT = 3
+_PREFETCHED_UPLOADS_PER_STEP = 8192
+# The shards are looked up again after this many, because a node that starts first owns them all.
+_MAX_UPLOADS_PER_PREFETCH = 32768
+# Holding a fleet of this size whole costs little, and spares a read for each site of another node.
+_MAX_SITE_COUNT_HELD_WHOLE = 16384
+# A replaced upload or an exclusion can add a reference.
+_REFERENCE_MARGIN = 1.2
+# Prefetches are a second apart, or use a tenth of a core, and become more frequent near the close.
+_PREFETCH_INTERVAL_SECONDS = 1.0
+_MIN_PREFETCH_INTERVAL_SECONDS = 0.05
+_PREFETCH_DUTY_CYCLE = 0.1
+_PREFETCH_FRACTION_UNTIL_CLOSE = 0.25
+
+
+class LostUploadError(ProblemError):
+    """Uses the error code `blend_expired`, after which clients skip the round."""
+
+    def __init__(self, round_number: int) -> None:
+        super().__init__(
+            ErrorCode.BLEND_EXPIRED,
+            f"the blend of round {round_number} is lost: no aggregator holds an intact copy of a "
+            "record that it needs",
+        )
+
+
+class RoundData(NamedTuple):
+    """Everything that a closed round's blends depend on, besides each site's own upload."""
+
+    record: RoundRecord
+    receipts: ReceiptIndex
+    references: dict[str, Upload]
+    input_digest: str
+    # The site of one lost reference, by its sketch's `SPACE`. Those spaces must not be computed.
+    lost_spaces: dict[int, str]
+
+    def prepare(self, thread_count: int) -> PreparedRound:
+        """Return the round, prepared for the kernel. Blocking."""
+        verify_version_once(self.record.algorithm_version)
+        return PreparedRound.from_references(
+            self.record, self.references, self.input_digest, thread_count
+        )
+
+
+class _PartialIndex(NamedTuple):
+    source: RoundReceipts | Manifest
+    row_count: int
+    receipts: ReceiptIndex
+
+
+class RoundInputs:
+    def __init__(
+        self,
+        follower: LogFollower,
+        archive: ReceiptArchive,
+        cache: UploadCache,
+        rank_shards: Callable[[], ShardRanks],
+        get_seconds_until_close: Callable[[], float],
+    ) -> None:
+        self._follower = follower
+        self._archive = archive
+        self._cache = cache
+        self._rank_shards = rank_shards
+        self._get_seconds_until_close = get_seconds_until_close
+        # The open round, and the newest closed one until it is loaded.
+        self._partial_indexes: dict[int, _PartialIndex] = {}
+        self._newest_index: tuple[RoundRecord, ReceiptIndex] | None = None
+        self._prefetched_round = 0
+        # The round, the receipt count and the shards of the last complete prefetch.
+        self._prefetched_version: object = None
+        self._selection_seconds = 0.0
+
+    async def prefetch_periodically(self) -> None:
+        """Wait for an interval that shortens toward the close, and prefetch."""
+        seconds = max(_PREFETCH_INTERVAL_SECONDS, self._selection_seconds / _PREFETCH_DUTY_CYCLE)
+        seconds = min(seconds, _PREFETCH_FRACTION_UNTIL_CLOSE * self._get_seconds_until_close())
+        await asyncio.sleep(max(seconds, _MIN_PREFETCH_INTERVAL_SECONDS))
+        await self.prefetch_uploads()
+
+    async def prefetch_uploads(self) -> None:
+        """Load the open round's uploads that this node will probably need at its close."""
+        state, start_time = self._follower.state, time.monotonic()
+        source, shard_ranks = state.open_round, self._rank_shards()
+        if self._prefetched_round != state.round:
+            self._prefetched_round = state.round
+            self._cache.start_generation()
+        reference_count = source.record.parameters.get(REFERENCE_COUNT_PARAMETER, math.inf)
+        if len(state.sites) <= min(reference_count, _MAX_SITE_COUNT_HELD_WHOLE):
+            shard_ranks = np.minimum(shard_ranks, STANDBY_RANK)
+        version = state.round, source.upload_count, shard_ranks.tobytes()
+        if version == self._prefetched_version:
+            return
+        closed = state.closed_rounds.get(state.round - 1)
+        progress = min(len(source.site_ids) / max(closed.site_count if closed else 0, 1), 1.0)
+        partial = await self._index_receipts(source)
+        self._partial_indexes = {
+            number: item
+            for number, item in (self._partial_indexes | {source.record.round: partial}).items()
+            if number >= state.round - 1
+        }
+        index = partial.receipts
+
+        def select_rows() -> Rows:
+            """Return references and own shards before standby shards."""
+            scale, ranks = _REFERENCE_MARGIN * progress, shard_ranks[index.shards]
+            ranks[predict_references(source.record, index.sketches, scale)] = OWNER_RANK
+            is_needed = (ranks <= STANDBY_RANK) & ~index.is_prefetched
+            rows = index.sort_by_payload(np.flatnonzero(is_needed))
+            return rows.take(np.argsort(ranks[rows], kind="stable"))
+
+        all_rows = await asyncio.to_thread(select_rows)
+        self._selection_seconds = time.monotonic() - start_time
+        rows = all_rows[:_MAX_UPLOADS_PER_PREFETCH]
+        async for uploads in self.iterate_uploads(index, rows, retain=True):
+            index.attach_uploads(uploads)
+            if self._follower.state.open_round is not source:
+                return
+        if len(rows) == len(all_rows):
+            self._prefetched_version = version
+
+    async def load_index(self, round_number: int) -> tuple[RoundRecord, ReceiptIndex]:
+        """`round_number` must be closed. Raises `ProblemError`."""
+        if round_number < self._follower.state.oldest_upload_round:
+            raise create_blend_expired_error(round_number)
+        if self._newest_index is not None and self._newest_index[0].round == round_number:
+            return self._newest_index
+        try:
+            source = await self._archive.get_receipts(round_number)
+        except LostRecordsError:
+            raise LostUploadError(round_number) from None
+        index = (await self._index_receipts(source)).receipts
+        self._partial_indexes.pop(round_number, None)
+        if round_number == self._follower.state.newest_closed_round:
+            if self._newest_index is not None and self._newest_index[1] is not index:
+                # The previous index may be the last holder of a whole round's uploads.
+                spawn_task(release_gradually(self._newest_index[1].list_prefetched_uploads()))
+            self._newest_index = source.record, index
+        return source.record, index
+
+    async def load_round(self, round_number: int) -> RoundData:
+        """Return a closed round with every reference of a space, or raise `ProblemError`."""
+        record, index = await self.load_index(round_number)
+        if record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
+            raise UnavailableError(f"this node lacks algorithm version {record.algorithm_version}")
+
+        async def load_references() -> tuple[dict[str, Upload], dict[int, str]]:
+            mask = await asyncio.to_thread(
+                select_references, record, SiteIds(index), index.sketches
+            )
+            rows, references = np.flatnonzero(mask), {}
+            is_newest = round_number == self._follower.state.newest_closed_round
+            async for uploads in self.iterate_uploads(index, rows, retain=is_newest):
+                references.update(uploads)
+            if len(references) == len(rows):
+                return references, {}
+            spaces = SPACE.extract_values(index.sketches)
+            lost_rows = np.setdiff1d(rows, index.find_rows(references))
+            lost = spaces[lost_rows]
+            if record.algorithm_version < FIRST_REFERENCE_VERSION or np.isin(spaces, lost).all():
+                raise LostUploadError(round_number)
+            return references, dict(zip(lost.tolist(), index.list_site_ids(lost_rows), strict=True))
+
+        (references, lost_spaces), input_digest = await asyncio.gather(
+            load_references(), asyncio.to_thread(index.compute_input_digest)
+        )
+        return RoundData(record, index, references, input_digest, lost_spaces)
+
+    async def load_uploads(self, index: ReceiptIndex, site_ids: Iterable[str]) -> dict[str, Upload]:
+        """Return the uploads of `site_ids`, except lost ones. Raises `UnavailableError`."""
+        batches = self.iterate_uploads(index, index.find_rows(site_ids))
+        return {site_id: upload async for batch in batches for site_id, upload in batch.items()}
+
+    async def iterate_uploads(
+        self, index: ReceiptIndex, rows: Rows, *, retain: bool = False
+    ) -> AsyncIterator[dict[str, Upload]]:
+        """Yield the uploads of `rows` in batches, except lost ones. Raises `UnavailableError`."""
+        is_prefetched = index.is_prefetched[rows]
+        prefetched_rows, rows = rows[is_prefetched], rows[~is_prefetched]
+        for start in range(0, len(prefetched_rows), _PREFETCHED_UPLOADS_PER_STEP):
+            batch = prefetched_rows[start : start + _PREFETCHED_UPLOADS_PER_STEP]
+            yield dict(zip(index.list_site_ids(batch), index.uploads[batch].tolist(), strict=True))
+            await asyncio.sleep(0)
+        rows = index.sort_by_payload(rows)
+        if len(rows) > _UPLOADS_PER_STEP:
+            rows = await self._cache.sort_by_offset(index, rows)
+        loads = collections.deque[asyncio.Task[dict[str, Upload]]]()
+        try:
+            for start in range(0, len(rows), _UPLOADS_PER_STEP):
+                keys = index.list_keys(rows[start : start + _UPLOADS_PER_STEP])
+                loads.append(spawn_task(self._cache.load_uploads(keys, retain=retain)))
+                if len(loads) == _CONCURRENT_STEP_COUNT:
+                    yield await loads.popleft()
+            while loads:
+                yield await loads.popleft()
+        finally:
+            for load in loads:
+                load.cancel()
+
+    async def _index_receipts(self, source: RoundReceipts | Manifest) -> _PartialIndex:
+        """Index the receipts that exist at the time of the call."""
+        parts, first_row, row_count = [], 0, source.upload_count
+        partial = self._partial_indexes.get(source.record.round)
+        # A checkpoint that was loaded meanwhile may order the rows differently.
+        if partial is not None and partial.source is source:
+            if partial.row_count == row_count:
+                return partial
+            parts, first_row = [partial.receipts], partial.row_count
+        for start in range(first_row, max(row_count, 1), _RECEIPTS_PER_STEP):
+            stop = min(start + _RECEIPTS_PER_STEP, row_count)
+            parts.append(convert_columns(source.get_effective_columns(start, stop), start))
+            await asyncio.sleep(0)
+        return _PartialIndex(source, row_count, await asyncio.to_thread(merge_indexes, parts))
+
+
+def create_blend_expired_error(round_number: int) -> ProblemError:
+    return ProblemError(
+        ErrorCode.BLEND_EXPIRED, f"the uploads and blends of round {round_number} have expired"
+    )

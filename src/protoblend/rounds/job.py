@@ -1,0 +1,282 @@
+"""Computes one closed round's blends: those that sites wait for, and those of assigned shards."""
+
+import asyncio
+import functools
+import logging
+import time
+from collections.abc import Awaitable, Callable, Collection
+from typing import Protocol
+
+import numpy as np
+
+from protoblend.aggregation import BlendTile
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.uploads import Upload
+from protoblend.rounds.inputs import LostUploadError, RoundInputs
+from protoblend.rounds.loaded import LoadedRound
+from protoblend.rounds.pool import ComputePool
+from protoblend.rounds.shards import NO_SHARDS, ShardMask
+from protoblend.rounds.tiles import TileQueue
+from protoblend.runtime.tasks import Signal, spawn_task
+from protoblend.serving.metrics import Metrics
+
+logger = logging.getLogger(__name__)
+
+_MIN_RETRY_SECONDS = 0.2
+# The delay doubles up to this, because each attempt may load and prepare the whole round.
+_MAX_RETRY_SECONDS = 2.0
+# While a record is lost and no site asks for its blend.
+_LOST_RETRY_SECONDS = 30.0
+_IDLE_TIMEOUT_SECONDS = 60.0
+# While shards load slowly, idle threads get the loaded part at this interval. Smaller parts have
+# emptier tiles, which cost more CPU time.
+_PARTIAL_PLAN_INTERVAL_SECONDS = 10.0
+
+
+class BlendWaiter(Protocol):
+    """The part of `asyncio.Future` that a job uses. No method may call back into the job."""
+
+    def cancelled(self) -> bool: ...
+
+    def set_result(self, blend: Blend, /) -> None: ...
+
+    def set_exception(self, error: BaseException, /) -> None: ...
+
+
+class RoundJob:
+    def __init__(self, round_number: int, inputs: RoundInputs, pool: ComputePool, metrics: Metrics):
+        self.round = round_number
+        self.blends: dict[str, Blend] = {}
+        # None until the round is prepared, and again once the job has ended.
+        self.loaded: LoadedRound | None = None
+        self.load_seconds = self.prepare_seconds = self.plan_seconds = 0.0
+        # Whether the round has no blends, because one of its records is lost.
+        self.is_lost = False
+        # Why the kernel failed, for each step that is being retried.
+        self._kernel_failures: dict[object, str] = {}
+        self._loop = asyncio.get_running_loop()
+        self._inputs = inputs
+        self._pool = pool
+        self._metrics = metrics
+        self._waiters: dict[str, tuple[BlendWaiter, ...]] = {}
+        self._queue = TileQueue()
+        self._running_tile_count = 0
+        self._assigned_shards = NO_SHARDS
+        # The shards whose sites are all in tiles.
+        self._planned_shards = NO_SHARDS.copy()
+        self._work_signal, self._plan_signal = Signal(), Signal()
+        self._is_planning_finished = False
+        self._is_attempted = asyncio.Event()
+        self._is_first_pass_over = asyncio.Event()
+        self._is_retired = False
+        self.task = spawn_task(self._run_job())
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether every site of the assigned shards has its blend, and no tile is running."""
+        return (
+            self._planned_shards is self._assigned_shards
+            and not self._queue.has_tiles
+            and not self._running_tile_count
+        )
+
+    @property
+    def assigned_shards(self) -> ShardMask:
+        return self._assigned_shards
+
+    def get_kernel_failure(self) -> str | None:
+        return next(iter(self._kernel_failures.values()), None)
+
+    def request_blend(self, site_id: str) -> asyncio.Future[Blend]:
+        """Like `add_waiter`, with a new future as the waiter."""
+        waiter: asyncio.Future[Blend] = self._loop.create_future()
+        self.add_waiter(site_id, waiter)
+        return waiter
+
+    def add_waiter(self, site_id: str, waiter: BlendWaiter) -> None:
+        """`site_id` must have taken part in the round, and the job must not be retired."""
+        if site_id in self.blends:
+            waiter.set_result(self.blends[site_id])
+        else:
+            others = self._take_waiters(site_id) if site_id in self._waiters else ()
+            self._waiters[site_id] = *others, waiter
+            self._queue.request_site(site_id)
+            if self._queue.has_awaited_tiles:
+                self._work_signal.notify()
+            else:
+                self._plan_signal.notify()
+
+    async def wait_until_loaded(self) -> LoadedRound | None:
+        """Return None if the first attempt to prepare the round fails, or the job has ended."""
+        await self._is_attempted.wait()
+        return self.loaded
+
+    async def wait_for_assigned_sites(self) -> None:
+        """Return once the job has been idle, has had a failure, or is retired."""
+        await self._is_first_pass_over.wait()
+
+    def assign_shards(self, shards: ShardMask) -> None:
+        """Replace the shards whose sites are computed even if nobody waits for them."""
+        self._assigned_shards = shards
+        self._plan_signal.notify()
+
+    def retire(self) -> None:
+        """Finish the sites that are waiting, then release the round's data."""
+        self._is_retired = True
+        self._is_first_pass_over.set()
+        # A pool whose kernel failed its check never runs, and the job would hold its data for ever.
+        if self.loaded is None and not any(map(self._is_awaited, self._waiters)):
+            self.task.cancel()
+            self._is_attempted.set()
+        self._work_signal.notify()
+        self._plan_signal.notify()
+
+    async def _run_job(self) -> None:
+        await self._retry_step(self._prepare_round, self._waiters)
+        if self.loaded is None:
+            return
+        # Each thread has a second tile queued, so that it does not wait for a busy event loop.
+        await asyncio.gather(
+            self._plan_tiles(self.loaded),
+            *(
+                self._compute_tiles(only_if_awaited=is_second)
+                for is_second in (False, True)
+                for _ in range(self._pool.thread_count)
+            ),
+        )
+        self.loaded, self._queue = None, TileQueue()
+
+    async def _retry_step(
+        self, step: Callable[[], Awaitable[None]], site_ids: Collection[str]
+    ) -> None:
+        """Call `step` until it succeeds or the job is retired.
+
+        Each failure is passed to the waiters among `site_ids`, which can then ask another node.
+        """
+        delay_seconds, last_detail = _MIN_RETRY_SECONDS, None
+        while True:
+            start_time = time.monotonic()
+            # A site that asks during another check of a loss may have resent the lost upload.
+            earlier_ids = set(site_ids) if self.is_lost else site_ids
+            try:
+                await step()
+                self._kernel_failures.pop(step, None)
+                return
+            except ProblemError as error:
+                code, detail = error.code, error.detail
+                if detail != last_detail:
+                    logger.warning("cannot compute round %d: %s", self.round, detail)
+            except Exception as error:
+                code = ErrorCode.UNAVAILABLE
+                detail = f"computing round {self.round} failed with {type(error).__name__}"
+                self._kernel_failures[step] = detail
+                if detail != last_detail:
+                    logger.exception("%s, and will be retried", detail)
+            last_detail = detail
+            self._is_first_pass_over.set()
+            for site_id in list(site_ids if self._is_retired else earlier_ids):
+                for waiter in self._take_waiters(site_id):
+                    waiter.set_exception(ProblemError(code, detail))
+            if self._is_retired:
+                return
+            if self.is_lost:
+                await asyncio.sleep(max(_MIN_RETRY_SECONDS, time.monotonic() - start_time))
+                if not site_ids:
+                    await self._plan_signal.wait(_LOST_RETRY_SECONDS)
+            else:
+                await asyncio.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
+
+    async def _prepare_round(self) -> None:
+        self.is_lost = False
+        try:
+            start_time = time.monotonic()
+            data = await self._inputs.load_round(self.round)
+            self.load_seconds = time.monotonic() - start_time
+            self.loaded = await LoadedRound.prepare(data, self._inputs, self._pool)
+            self.prepare_seconds = time.monotonic() - start_time - self.load_seconds
+        except LostUploadError:
+            self.is_lost = True
+            raise
+        finally:
+            self._is_attempted.set()
+
+    async def _plan_tiles(self, loaded: LoadedRound) -> None:
+        """Other nodes' sites accumulate while tiles are awaited, which makes their tiles fuller."""
+        queue = self._queue
+        while not self._is_retired or queue.unplanned_site_ids:
+            if self._planned_shards is not self._assigned_shards and not self._is_retired:
+                step = functools.partial(self._plan_assigned_sites, loaded)
+                await self._retry_step(step, queue.unplanned_site_ids)
+            elif queue.unplanned_site_ids and not queue.has_awaited_tiles:
+                step = functools.partial(self._plan_requested_sites, loaded)
+                await self._retry_step(step, queue.unplanned_site_ids)
+            else:
+                await self._plan_signal.wait(_IDLE_TIMEOUT_SECONDS)
+        self._is_planning_finished = True
+        self._work_signal.notify()
+
+    async def _plan_assigned_sites(self, loaded: LoadedRound) -> None:
+        shards, queue, start_time = self._assigned_shards, self._queue, time.monotonic()
+        if (self._planned_shards & ~shards).any():
+            queue.drop_unawaited_tiles()
+            self._planned_shards = NO_SHARDS.copy()
+        rows = np.flatnonzero((shards & ~self._planned_shards)[loaded.receipts.shards])
+        uploads: dict[str, Upload] = {}
+        plan_time = start_time + _PARTIAL_PLAN_INTERVAL_SECONDS
+        async for batch in self._inputs.iterate_uploads(loaded.receipts, rows, retain=True):
+            # A node that starts before the others owns all shards for a moment.
+            if (shards & ~self._assigned_shards).any() or self._is_retired:
+                return
+            uploads.update(item for item in batch.items() if not queue.is_planned(item[0]))
+            if time.monotonic() > plan_time and not queue.has_tiles:
+                queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=False)
+                self._work_signal.notify()
+                uploads, plan_time = {}, time.monotonic() + _PARTIAL_PLAN_INTERVAL_SECONDS
+        queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=False)
+        self._planned_shards = shards
+        self.plan_seconds += time.monotonic() - start_time
+        self._work_signal.notify()
+
+    async def _plan_requested_sites(self, loaded: LoadedRound) -> None:
+        awaited_site_ids = set(filter(self._is_awaited, self._queue.unplanned_site_ids))
+        self._queue.unplanned_site_ids.intersection_update(awaited_site_ids)
+        uploads = await loaded.load_uploads(awaited_site_ids)
+        for site_id in awaited_site_ids - uploads.keys():
+            self._queue.unplanned_site_ids.remove(site_id)
+            for waiter in self._take_waiters(site_id):
+                waiter.set_exception(LostUploadError(self.round))
+        if uploads:
+            self._queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=True)
+            self._work_signal.notify()
+
+    async def _compute_tiles(self, *, only_if_awaited: bool) -> None:
+        while True:
+            tile = self._queue.take_tile(only_if_awaited=only_if_awaited or self._is_retired)
+            if self._queue.unplanned_site_ids and not self._queue.has_awaited_tiles:
+                self._plan_signal.notify()
+            if tile is not None:
+                self._running_tile_count += 1
+                await self._retry_step(functools.partial(self._compute_tile, tile), tile.site_ids)
+                self._running_tile_count -= 1
+            elif self._is_planning_finished:
+                return
+            else:
+                if self.is_idle:
+                    self._is_first_pass_over.set()
+                await self._work_signal.wait(_IDLE_TIMEOUT_SECONDS)
+
+    async def _compute_tile(self, tile: BlendTile) -> None:
+        for blend in await self._pool.run(tile.compute_blends):
+            self.blends[blend.site_id] = blend
+            for waiter in self._waiters.pop(blend.site_id, ()):
+                if not waiter.cancelled():
+                    waiter.set_result(blend)
+        self._metrics.blends_computed.inc(len(tile.site_ids))
+
+    def _take_waiters(self, site_id: str) -> list[BlendWaiter]:
+        return [waiter for waiter in self._waiters.pop(site_id, ()) if not waiter.cancelled()]
+
+    def _is_awaited(self, site_id: str) -> bool:
+        return not all(waiter.cancelled() for waiter in self._waiters.get(site_id, ()))

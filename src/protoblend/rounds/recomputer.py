@@ -1,0 +1,88 @@
+"""Recomputes blends of rounds before the newest: one round at a time, at the lowest priority."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.protocol.blends import Blend
+from protoblend.rounds.inputs import LostUploadError, RoundInputs
+from protoblend.rounds.loaded import LoadedRound
+from protoblend.rounds.pool import ComputePool
+from protoblend.runtime.tasks import iterate_batches, spawn_task
+from protoblend.storage.blend_cache import AsyncBlendCache
+
+_KEEP_PREPARED_SECONDS = 10.0
+# Preparing a round costs more than this many blends do.
+_EXTRA_SITE_COUNT = 256
+_SITES_PER_STEP = 16384
+
+
+class BlendRecomputer:
+    def __init__(
+        self, follower: LogFollower, inputs: RoundInputs, pool: ComputePool, cache: AsyncBlendCache
+    ) -> None:
+        self._follower = follower
+        self._inputs = inputs
+        self._pool = pool
+        self._cache = cache
+        # Bounds memory to one old round.
+        self._lock = asyncio.Lock()
+        self._loaded: dict[int, LoadedRound] = {}
+        self._expiry: asyncio.TimerHandle | None = None
+        self._requested: dict[int, set[str]] = {}
+        self._batches: dict[int, asyncio.Task[dict[str, Blend | None]]] = {}
+
+    async def get_blend(self, round_number: int, site_id: str) -> Blend:
+        """Requests for one round share a batch. Raises `ProblemError`."""
+        while True:
+            self._requested.setdefault(round_number, set()).add(site_id)
+            if round_number not in self._batches:
+                self._batches[round_number] = spawn_task(self._compute_batch(round_number))
+            blends = await asyncio.shield(self._batches[round_number])
+            if site_id in blends:
+                if (blend := blends[site_id]) is None:
+                    raise LostUploadError(round_number)
+                return blend
+
+    @contextlib.asynccontextmanager
+    async def open_round(self, round_number: int) -> AsyncIterator[LoadedRound]:
+        """The round stays prepared for a while, because the sites that need it ask one by one."""
+        async with self._lock:
+            if self._expiry is not None:
+                self._expiry.cancel()
+            if round_number not in self._loaded:
+                self._loaded.clear()
+                data = await self._inputs.load_round(round_number)
+                self._loaded[round_number] = await LoadedRound.prepare(
+                    data, self._inputs, self._pool
+                )
+            try:
+                yield self._loaded[round_number]
+            finally:
+                loop = asyncio.get_running_loop()
+                self._expiry = loop.call_later(_KEEP_PREPARED_SECONDS, self._loaded.clear)
+
+    async def _compute_batch(self, round_number: int) -> dict[str, Blend | None]:
+        """The blend of a site whose upload is lost is None."""
+        try:
+            is_loaded = round_number in self._loaded
+            async with self.open_round(round_number) as loaded:
+                site_ids = set() if is_loaded else await self._find_absent_sites(round_number)
+                site_ids |= self._requested[round_number]
+                blends = await loaded.compute_blends(site_ids)
+            # A stalled disk must not hold up the blends.
+            spawn_task(self._cache.put_blends(blends))
+            return dict.fromkeys(site_ids) | {blend.site_id: blend for blend in blends}
+        finally:
+            del self._batches[round_number], self._requested[round_number]
+
+    async def _find_absent_sites(self, round_number: int) -> set[str]:
+        """Return some of the sites that have taken part in no later round."""
+        state = self._follower.state
+        absent_ids: list[str] = []
+        async for batch in iterate_batches(list(state.sites), _SITES_PER_STEP):
+            absent_ids += [s for s in batch if state.latest_rounds.get(s, 0) == round_number]
+            if len(absent_ids) >= _EXTRA_SITE_COUNT:
+                break
+        return set(absent_ids[:_EXTRA_SITE_COUNT])

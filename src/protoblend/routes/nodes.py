@@ -1,0 +1,70 @@
+"""The routes that other nodes call. Mutual TLS on the node port is their authentication."""
+
+import functools
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from protoblend.config.node import NodeBundle
+from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.consensus.level_4 import WitnessRequest, answer_witness_request
+from protoblend.control.consensus.record_log import RecordRequest
+from protoblend.control.membership.heartbeats import FailureDetector
+from protoblend.delivery.blend_fetcher import BlendKey
+from protoblend.delivery.blend_source import BlendSource
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.blends import Blend
+from protoblend.replication.node_client import format_node_path
+from protoblend.replication.replica import ReadRequest, Replica, StoreRequest
+from protoblend.replication.segment_copy import RangeRequest, read_segment_range
+from protoblend.reporting.dashboard.activity import Activity
+from protoblend.reporting.dashboard.fleet import Fleet
+from protoblend.reporting.summaries import Summarizer, SummaryRequest
+from protoblend.routes.context import create_msgpack_response
+
+
+def create_node_routes(
+    bundle: NodeBundle,
+    follower: LogFollower,
+    replica: Replica,
+    heartbeats: FailureDetector,
+    blends: BlendSource,
+    activity: Activity,
+    fleet: Fleet,
+    summarizer: Summarizer,
+) -> list[web.RouteDef]:
+    config = bundle.config
+
+    def create_route(
+        method: str, request_type: object, answer: Callable[[Any], Awaitable[object]]
+    ) -> web.RouteDef:
+        decoder = msgspec.msgpack.Decoder(request_type)
+
+        async def handle_call(request: web.Request) -> web.Response:
+            body = await request.content.read()
+            return create_msgpack_response(await answer(decoder.decode(body)))
+
+        return web.post(format_node_path(config.cluster_id, method), handle_call)
+
+    routes = [
+        create_route("heartbeat", NodeAddress, heartbeats.answer_heartbeat),
+        create_route("apply-log", int, follower.apply_entries),
+        create_route("read-records", ReadRequest, replica.serve_records),
+        create_route("read-segment", RangeRequest, functools.partial(read_segment_range, replica)),
+        create_route("read-blends", list[BlendKey], blends.read_blends),
+        create_route("cache-blends", list[Blend], blends.cache_blends),
+        create_route("read-activity", None, activity.read_activity),
+        create_route("measure-blends", int, fleet.measurer.measure_sites),
+        create_route("summarize-uploads", SummaryRequest, summarizer.summarize_own_uploads),
+    ]
+    if config.node.role == "aggregator":
+        routes.append(create_route("store-records", StoreRequest, replica.store_records))
+    if log := follower.record_log:
+        answer_witness = functools.partial(answer_witness_request, config.node.name)
+        routes += [
+            create_route("exchange-record", RecordRequest, log.answer_request),
+            create_route("witness-log", WitnessRequest, answer_witness),
+        ]
+    return routes

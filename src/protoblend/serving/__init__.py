@@ -1,0 +1,1 @@
+"""What ingest, delivery and the routes share: HTTP, IPC, authentication and metrics."""

@@ -1,0 +1,54 @@
+"""The space that an aggregator holds for its commit log."""
+
+import errno
+import os
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from protoblend.control.etcd.empty_wal import create_empty_wal
+from protoblend.control.membership.disk.identity import Disk
+from protoblend.control.membership.disk.reserve import DiskReserve
+
+MIN_FREE_BYTES = 4 << 20
+
+
+@pytest.fixture
+def usage(monkeypatch):
+    usage = SimpleNamespace(free=1 << 30)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    return usage
+
+
+def test_the_database_gains_blocks_and_keeps_its_content(tmp_path):
+    (path := tmp_path / "etcd/member/snap/db").parent.mkdir(parents=True)
+    path.write_bytes(b"pages")
+    for size_bytes in (1 << 20, 2 << 20):
+        os.truncate(path, size_bytes)
+        DiskReserve(tmp_path, MIN_FREE_BYTES).allocate_space()
+        assert path.read_bytes() == b"pages".ljust(size_bytes, b"\0")
+        assert 512 * path.stat().st_blocks >= size_bytes + MIN_FREE_BYTES // 16
+
+
+def test_only_a_start_on_a_full_disk_releases_space(tmp_path, usage):
+    reserve, sizes_bytes = DiskReserve(tmp_path, MIN_FREE_BYTES), []
+    for free_bytes in (1 << 30, 0, MIN_FREE_BYTES, 0, 0, 1 << 30):
+        usage.free = free_bytes
+        reserve.allocate_space()
+        reserve.release_space()
+        sizes_bytes.append((tmp_path / "reserve").stat().st_size)
+    assert sizes_bytes == [1 << 20, 1 << 19, 1 << 19, 0, 0, 1 << 20]
+
+
+def test_the_guard_records_a_start_without_free_space(tmp_path, monkeypatch):
+    def fail_write(path, content):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    (disk := Disk(tmp_path, "cluster")).load()
+    create_empty_wal(tmp_path / "etcd/member/wal", 1, 1)
+    disk.advance(disk.record, renew_sentinels=True)
+    monkeypatch.setattr("protoblend.runtime.files.open_atomically", fail_write)
+    for counter in range(1, 5):
+        assert (disk.load()[0], disk.record.progress.counter) == ("intact", counter)
+        disk.advance(disk.record, renew_sentinels=True)

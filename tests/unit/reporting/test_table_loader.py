@@ -1,0 +1,233 @@
+"""A node's site table reads few uploads, and is the same after a restart."""
+
+import errno
+from unittest.mock import Mock
+
+import msgspec
+import numpy as np
+import pytest
+
+from protoblend.control.state import commands
+from protoblend.control.state.initial_state import create_initial_state
+from protoblend.reporting import cache_file
+from protoblend.reporting.absent_sites import AbsentSites
+from protoblend.reporting.cache_file import CacheFile
+from protoblend.reporting.reliability import describe_unreliable_site, rank_unreliable_sites
+from protoblend.reporting.report.recorder import summarize_round
+from protoblend.rounds.shards import get_shard_map
+from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.site_tables import MemoryCluster, create_site_upload
+
+BUSES = {f"bus-{index}": create_site_upload("bus", gain=index / 100) for index in range(30)}
+HOTELS = {"hotel-0": create_site_upload("hotel")}
+
+
+def start_cluster(**settings):
+    cluster = MemoryCluster(**settings)
+    cluster.enroll_sites([*BUSES, *HOTELS, "new"])
+    return cluster, cluster.start_node()
+
+
+def list_room_types(table, site_ids):
+    return [table.get_cohort(row)[0] for row in table.find_rows(site_ids)]
+
+
+async def test_only_changed_uploads_are_read_again():
+    cluster, node = start_cluster()
+    await cluster.record_round(node, BUSES | HOTELS)
+    await cluster.record_round(node, HOTELS)
+    cluster.enroll_sites(["a-site-with-a-longer-name"])
+    table = await cluster.record_round(node, BUSES | {"bus-3": create_site_upload("tram")})
+    assert node.read_count == len(BUSES | HOTELS) + 1
+    site_ids = ["bus-2", "bus-3", "hotel-0", "new"]
+    assert list_room_types(table, site_ids) == ["bus", "tram", "hotel", ""]
+    assert table.find_rows(["bus", "zoo", "a-site-with-a-longer-name-2"]).tolist() == [-1] * 3
+
+
+@pytest.mark.parametrize("retention_rounds", [2, 576])
+async def test_a_silent_site_keeps_its_cohort_after_a_restart(retention_rounds):
+    cluster, node = start_cluster(upload_retention_rounds=retention_rounds)
+    for uploads in (BUSES, HOTELS, {}, {}):
+        await cluster.record_round(node, uploads)
+    table = await cluster.start_node().tables.load_table(4)
+    assert list_room_types(table, ["bus-0", "hotel-0", "new"]) == ["bus", "hotel", ""]
+
+
+@pytest.mark.parametrize("retention_rounds", [2, 576])
+async def test_the_visits_rest_on_the_fleet_of_the_last_day(retention_rounds):
+    cluster, node = start_cluster(
+        upload_retention_rounds=retention_rounds, receipt_retention_rounds=retention_rounds
+    )
+    await cluster.record_round(node, BUSES | HOTELS)
+    expected = cluster.state.outcomes.get_shortlists().visits
+    assert len(expected) == 20
+    for uploads in (HOTELS, {}, HOTELS, {}):
+        await cluster.record_round(node, uploads, duration_seconds=5 * 3600)
+        assert cluster.state.outcomes.get_shortlists().visits == expected
+    await cluster.record_round(node, {}, duration_seconds=5 * 3600)
+    assert [visit.site_id for visit in cluster.state.outcomes.get_shortlists().visits] == [*HOTELS]
+    cluster.state.apply(commands.ChangeSites(action="exclude", site_ids=[*HOTELS]))
+    await cluster.record_round(node, HOTELS)
+    assert cluster.state.outcomes.get_shortlists().visits == []
+
+
+async def test_a_site_that_is_deleted_and_enrolled_again_has_no_summary():
+    cluster, node = start_cluster()
+    await cluster.record_round(node, BUSES)
+    cluster.state.apply(commands.DeleteSites(site_ids=["bus-0", "bus-1"]))
+    cluster.enroll_sites(["bus-0"])
+    table = await cluster.record_round(node, {})
+    assert list_room_types(table, ["bus-0", "bus-2"]) == ["", "bus"]
+    assert table.find_rows(["bus-1"]) == [-1]
+
+
+async def test_an_updated_table_gives_the_summary_of_a_fresh_one():
+    rng = np.random.default_rng(0)
+    cluster, node = start_cluster()
+    for number in range(1, 30):
+        if number % 7 == 0:
+            cluster.enroll_sites([f"added-{number}"])
+        uploads = {
+            site_id: create_site_upload(f"room-{rng.integers(number)}", error=rng.integers(4))
+            for site_id in cluster.state.sites
+            if rng.random() < 0.4
+        }
+        cluster.run_round(uploads, duration_seconds=8 * 3600)
+        if number % 4:
+            table = await node.tables.load_table(number)
+            fresh_table = await cluster.start_node().tables.load_table(number)
+            assert summarize_round(table, 0, 4).period == summarize_round(fresh_table, 0, 4).period
+            assert set(table.profiles) == set(fresh_table.profiles)
+            assert np.array_equal(table.is_recent, fresh_table.is_recent)
+
+
+async def test_nodes_share_a_large_request_and_the_caller_covers_a_missing_one():
+    cluster, uploads = MemoryCluster(), {f"site-{n}": BUSES[f"bus-{n % 30}"] for n in range(9000)}
+    cluster.enroll_sites(uploads)
+    other_node = cluster.start_node(get_shard_map(frozenset("abc")).select_shards("b"))
+    node = cluster.start_node(other_nodes=[other_node])
+    number = cluster.run_round(uploads)
+    table = await node.tables.load_table(number)
+    assert node.read_count + other_node.read_count == len(uploads)
+    assert node.read_count / len(uploads) == pytest.approx(2 / 3, abs=0.05)
+    gains = table.summaries["gain"][table.find_rows(uploads)]
+    assert gains.tolist() == [n % 30 / 100 for n in range(9000)]
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+async def test_absent_sites_keep_their_round_cohort_and_list_entries_after_a_restore(restore_count):
+    cluster, node = start_cluster()
+    state = cluster.state
+    await cluster.record_round(node, BUSES)
+    await cluster.record_round(node, HOTELS | {"bus-3": create_site_upload("tram", error=5)})
+    expected = state.outcomes.get_shortlists()
+    assert (len(expected.visits), expected.unreliable_site_count) == (20, 1)
+    for _ in range(restore_count):
+        create_initial_state(state.settings, state.membership, cluster.time, state)
+        table = await cluster.record_round(cluster.start_node(), HOTELS)
+    site_ids = ["bus-0", "bus-3", "new"]
+    assert list_room_types(table, site_ids) == ["bus", "tram", ""]
+    assert table.sites.latest_rounds[table.find_rows(site_ids)].tolist() == [1, 2, 0]
+    assert state.outcomes.get_shortlists() == expected
+
+
+class BlockingFile(CacheFile):
+    def start_write(self, content):
+        (write := super().start_write(content)).result()
+        return write
+
+
+def list_unreliable_sites(table):
+    rows = rank_unreliable_sites(table)
+    return [(table.get_site_id(row), describe_unreliable_site(table, row)) for row in rows]
+
+
+async def test_a_restarted_node_names_every_unreliable_site_whose_upload_has_expired(tmp_path):
+    cluster, reference = start_cluster(upload_retention_rounds=2)
+    buses = {key: create_site_upload("bus", error=3 + i / 10) for i, key in enumerate(BUSES)}
+    for uploads in (buses | HOTELS, {}, {}, {}, {"bus-3": BUSES["bus-3"]}, {}, {}, {}):
+        node = cluster.start_node(file=BlockingFile(tmp_path / "file", AbsentSites))
+        table = await cluster.record_round(node, uploads)
+        expected = list_unreliable_sites(await reference.tables.load_table(table.round))
+        assert list_unreliable_sites(table) == expected
+        assert cluster.state.outcomes.get_shortlists().unreliable_site_count == len(expected) >= 29
+
+
+async def test_a_saved_summary_does_not_describe_a_later_upload(tmp_path):
+    cluster, other_node = start_cluster(upload_retention_rounds=2)
+    node = cluster.start_node(file=BlockingFile(tmp_path / "file", AbsentSites))
+    for uploads in (dict.fromkeys(BUSES, create_site_upload("bus", error=3)), {}):
+        await cluster.record_round(node, uploads)
+    cluster.state.apply(commands.DeleteSites(site_ids=["bus-0", "bus-1"]))
+    cluster.enroll_sites(["bus-0"])
+    for uploads in ({"bus-2": BUSES["bus-2"]}, {}, {}, {}):
+        await cluster.record_round(other_node, uploads)
+    node = cluster.start_node(file=BlockingFile(tmp_path / "file", AbsentSites))
+    site_ids = dict(list_unreliable_sites(await node.tables.load_table(6))).keys()
+    assert site_ids == BUSES.keys() - {"bus-0", "bus-1", "bus-2"}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="restart_shortens_unreliable_list: a node that has never summarized the expired "
+    "uploads has only the 20 sites of the state",
+)
+async def test_another_node_names_every_unreliable_site_whose_upload_has_expired():
+    cluster, node = start_cluster(upload_retention_rounds=2)
+    for uploads in (dict.fromkeys(BUSES, create_site_upload("bus", error=3)), {}, {}, {}):
+        table = await cluster.record_round(node, uploads)
+    assert len(rank_unreliable_sites(table)) == len(BUSES)
+    table = await cluster.start_node().tables.load_table(4)
+    with check_promise():
+        assert len(rank_unreliable_sites(table)) == len(BUSES)
+
+
+async def save_absent_sites(directory):
+    """Return a cluster, a node and its file, which has every bus and `hotel-0`."""
+    cluster, _ = start_cluster(upload_retention_rounds=2)
+    file = BlockingFile(directory / "file", AbsentSites)
+    node = cluster.start_node(file=file)
+    uploads = dict.fromkeys(BUSES, create_site_upload("bus", error=3))
+    for round_uploads in (HOTELS | uploads, {"new": create_site_upload("shop")}):
+        await cluster.record_round(node, round_uploads)
+    await node.tables.prune_file()
+    assert len(file.read_content().site_ids) == len(BUSES | HOTELS)
+    return cluster, node, file
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_a_deleted_site_leaves_the_file_although_no_table_is_loaded(tmp_path, is_restarted):
+    cluster, node, file = await save_absent_sites(tmp_path)
+    cluster.state.apply(commands.DeleteSites(site_ids=["bus-0", "hotel-0", "new"]))
+    await (cluster.start_node(file=file) if is_restarted else node).tables.prune_file()
+    content, expected_ids = file.read_content(), BUSES.keys() - {"bus-0"}
+    assert set(map(bytes.decode, content.site_ids)) == expected_ids
+    assert [profile.room_type for profile in content.profiles] == ["bus"]
+    for _ in range(2):
+        cluster.run_round({})
+    table = await cluster.start_node(file=file).tables.load_table(4)
+    assert dict(list_unreliable_sites(table)).keys() == expected_ids
+
+
+async def test_the_file_is_emptied_a_day_after_retention_is_raised(tmp_path):
+    cluster, node, file = await save_absent_sites(tmp_path)
+    state = cluster.state
+    state.settings = msgspec.structs.replace(state.settings, upload_retention_rounds=576)
+    for expected_count in (len(BUSES | HOTELS), 0):
+        await cluster.record_round(node, {}, duration_seconds=13 * 3600)
+        await node.tables.prune_file()
+        assert len(file.read_content().site_ids) == expected_count
+    assert file.read_content() == AbsentSites()
+
+
+async def test_a_deleted_site_leaves_the_file_once_a_full_disk_has_space(tmp_path, monkeypatch):
+    cluster, node, file = await save_absent_sites(tmp_path)
+    cluster.state.apply(commands.DeleteSites(site_ids=["bus-0"]))
+    with monkeypatch.context() as patch:
+        error = OSError(errno.ENOSPC, "full")
+        patch.setattr(cache_file, "open_atomically", Mock(side_effect=error))
+        await node.tables.prune_file()
+    assert b"bus-0" in file.read_content().site_ids
+    await node.tables.prune_file()
+    assert b"bus-0" not in file.read_content().site_ids

@@ -1,0 +1,24 @@
+"""A computation waits for the kernel's first check, but not for one that has failed."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from protoblend.node.state import readiness
+from protoblend.protocol.errors import UnavailableError
+from protoblend.rounds.pool import ComputePool
+
+
+async def test_a_waiting_computation_fails_until_the_check_passes(monkeypatch):
+    verify = Mock(side_effect=ValueError("wrong digest"))
+    monkeypatch.setattr(readiness, "verify_version_once", verify)
+    check = readiness.KernelCheck()
+    pool = ComputePool(1, 0, check.is_verified, check.get_failure)
+    computation = asyncio.create_task(pool.run(int, "1"))
+    verification = asyncio.create_task(check.verify_kernel())
+    with pytest.raises(UnavailableError, match="wrong digest"):
+        await asyncio.wait_for(computation, 30)
+    verify.side_effect = None
+    await verification
+    assert await pool.run(int, "1") == 1

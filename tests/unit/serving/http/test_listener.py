@@ -1,0 +1,133 @@
+import asyncio
+import contextlib
+import itertools
+import socket
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from protoblend.serving.http import listener
+from tests.support.cluster import wait_until
+from tests.support.promises import BrokenPromiseError, check_promise
+
+
+@pytest.fixture
+async def connect_clients(monkeypatch):
+    """Yield a function that fills a new listener's backlog, and returns both sides' sockets."""
+    with contextlib.ExitStack() as stack:
+
+        def connect(client_count, max_descriptor=None, handshake_seconds=0):
+            accepted = []
+
+            def start_connection(connection):
+                time.sleep(handshake_seconds)
+                accepted.append(stack.enter_context(connection))
+
+            if max_descriptor is not None:
+                monkeypatch.setattr(listener, "get_max_connection_count", lambda: max_descriptor)
+            server = socket.create_server(("127.0.0.1", 0))
+            stack.callback(listener.Listener(server, start_connection, uses_tls=True).close)
+            clients = [
+                stack.enter_context(socket.create_connection(server.getsockname(), 10))
+                for _ in range(client_count)
+            ]
+            for client in clients:
+                client.sendall(b"ClientHello")
+            return clients, accepted
+
+        yield connect
+    await run_iterations(50)
+
+
+async def run_iterations(count):
+    for _ in range(count):
+        await asyncio.sleep(0)
+
+
+async def test_one_iteration_accepts_several_connections_but_not_all(connect_clients, monkeypatch):
+    clock = SimpleNamespace(monotonic=itertools.count(step=0.001).__next__)
+    monkeypatch.setattr(listener, "time", clock)
+    _, accepted = connect_clients(64)
+    await run_iterations(5)
+    assert 16 <= len(accepted) <= 40
+    await run_iterations(50)
+    assert len(accepted) == 64
+
+
+async def test_a_client_that_gave_up_in_the_backlog_gets_no_handshake(connect_clients):
+    clients, accepted = connect_clients(5)
+    clients[0].close()
+    clients[3].close()
+    await run_iterations(50)
+    assert len(accepted) == 3
+
+
+@pytest.mark.parametrize(("client_count", "expected_count"), [(5, 5), (100, 32)])
+async def test_delayed_connections_get_no_handshake_while_many_others_wait(
+    connect_clients, monkeypatch, client_count, expected_count
+):
+    monkeypatch.setattr(listener, "MAX_HANDSHAKE_DELAY_SECONDS", 0.01)
+    clients, accepted = connect_clients(client_count)
+    time.sleep(0.05)
+    await run_iterations(50)
+    assert [each.getpeername() for each in accepted] == [
+        client.getsockname() for client in clients[-expected_count:]
+    ]
+
+
+async def test_a_process_at_its_descriptor_limit_leaves_the_backlog_to_others(connect_clients):
+    _, accepted = connect_clients(5, max_descriptor=2)
+    await run_iterations(50)
+    assert len(accepted) == 1
+
+
+def list_client_indices(clients, accepted):
+    addresses = [client.getsockname() for client in clients]
+    return [addresses.index(each.getpeername()) for each in accepted]
+
+
+async def test_under_overload_the_newest_connections_get_their_handshakes_first(
+    connect_clients, monkeypatch
+):
+    monkeypatch.setattr(listener, "MAX_HANDSHAKE_DELAY_SECONDS", 60)
+    clients, accepted = connect_clients(100)
+    time.sleep(0.3)
+    await wait_until(lambda: len(accepted) == 100, 10, 0.01)
+    assert list_client_indices(clients, accepted) == [*range(68, 100), *reversed(range(68))]
+
+
+async def test_a_deferred_connection_is_shed_no_earlier_than_a_queued_one(connect_clients):
+    """The SDK recognizes overload by that delay."""
+    start_time = time.monotonic()
+    clients, accepted = connect_clients(100, handshake_seconds=0.03)
+    time.sleep(0.3)
+
+    def wait_for_reset():
+        with pytest.raises(ConnectionResetError):
+            clients[0].recv(1)
+        return time.monotonic() - start_time
+
+    assert await asyncio.to_thread(wait_for_reset) >= listener.MAX_HANDSHAKE_DELAY_SECONDS
+    assert 0 not in list_client_indices(clients, accepted)
+
+
+async def test_slow_handshakes_do_not_share_an_iteration(connect_clients):
+    _, accepted = connect_clients(64, handshake_seconds=0.05)
+    await run_iterations(3)
+    assert 1 <= len(accepted) <= 3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="connection_flood_sheds_probes: a handshake precedes the request, so every new "
+    "connection has the same priority",
+)
+async def test_a_flood_of_new_connections_sheds_no_probe(connect_clients, monkeypatch):
+    monkeypatch.setattr(listener, "MAX_HANDSHAKE_DELAY_SECONDS", 0.01)
+    (probe, *_), accepted = connect_clients(100)
+    time.sleep(0.05)
+    await run_iterations(50)
+    with check_promise():
+        assert probe.getsockname() in [each.getpeername() for each in accepted]
