@@ -5,7 +5,7 @@ failed, and the choice. Figures and module names are those of the time; [the doc
 describe the present. "An earlier prototype" and "the design study" are throwaway programs that are
 not in this repository.
 
-Each `bug-*.md` file records one bug: who found it, how it showed, its cause, its fix and its test.
+Each file in `bugs/` records one bug: who found it, how it showed, its cause, its fix and its test.
 
 ## Counting at a site
 

@@ -9,8 +9,8 @@ import typer.main
 from protoblend.cli.main import create_app
 
 ROOT = Path(__file__).parents[2]
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")])
-MANUAL_PAGES = [page for page in PAGES if page.parent.name != "journal"]
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**/*.md")])
+MANUAL_PAGES = [page for page in PAGES if ROOT / "journal" not in page.parents]
 
 
 def read_prose(page):
