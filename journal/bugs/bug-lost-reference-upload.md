@@ -24,5 +24,5 @@ the lost values, which also enter the space's statistics.
 | A second copy or parity on the same disk | Makes a loss rarer, as three nodes do, but cannot end it |
 
 **Test.** `test_a_lost_reference_costs_only_its_space_until_it_is_restored` in
-`tests/unit/rounds/test_inputs.py`, and `tests/cluster/test_irreplaceable_data.py`, in which
-the case of one space is expected to fail.
+`tests/unit/rounds/test_inputs.py`, and `tests/cluster/test_irreplaceable_data.py`, which
+asserts that the lost upload's space gets no blend of that round, and keeps its receipts.

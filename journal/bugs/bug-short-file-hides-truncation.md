@@ -11,4 +11,4 @@ was read as complete.
 with 22, 23 and 24. So is a label column. No reader can accept the first and refuse the second, and many
 editors write no last line end.
 
-**Test.** `tests/unit/site/agent/test_truncation.py`.
+**Test.** `tests/unit/csv_input/test_truncation.py`.

@@ -16,18 +16,13 @@ from tests.support.operations import (
     run_round,
     send_uploads,
 )
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="lost_reference_upload: a blend needs every reference of its space",
-)
-def test_one_lost_upload_leaves_the_other_sites_their_blends(start_cluster):
+def test_no_blend_is_built_without_a_lost_reference(start_cluster):
+    """See journal/bugs/bug-lost-reference-upload.md."""
     local = start_cluster(1)
     cluster, tokens = local.cluster, enroll_sites(local.cluster)
-    send_uploads(cluster, tokens)
+    receipts = send_uploads(cluster, tokens)
     local.stop()
     # The first record is that of bus-0.
     flip_bit(local.directory / "node1/data/segments/1.uploads")
@@ -35,9 +30,10 @@ def test_one_lost_upload_leaves_the_other_sites_their_blends(start_cluster):
     local.wait_until_ready()
     run_cli("rounds", "close", "--cluster", local.directory)
     status, body = call_until_answered(cluster, tokens["bus-1"], "GET", "/v1/sites/bus-1/blend")
-    assert status in (200, 410), body
-    with check_promise():
-        assert status == 200, body
+    assert (status, body["code"]) == (410, "blend_expired")
+    assert "round 1 is lost" in body["detail"]
+    assert_receipts_exist(cluster, tokens, receipts)
+    assert run_round(cluster, tokens)[0]["round"] == 2
 
 
 async def test_recovery_keeps_the_open_round_of_the_survivor(start_cluster, new_directory):

@@ -22,7 +22,6 @@ from tests.support.operations import (
     call_until_answered,
     send_uploads,
 )
-from tests.support.promises import BrokenPromiseError, check_promise
 
 OBSERVATION_SECONDS = 15.0
 UPLOAD = {"space": "test", "classes": [0], "sample_counts": [30], "prototypes": [[0.0, 1.0]]}
@@ -31,9 +30,7 @@ UPLOAD = {"space": "test", "classes": [0], "sample_counts": [30], "prototypes": 
 def check_receipt(config, token, receipt, node_name=None):
     path = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}".format(**receipt)
     status, body = call_until_answered(config, token, "GET", path, None, node_name)
-    assert status in (200, 404, 410), body
-    with check_promise():
-        assert (status, body) == (200, receipt)
+    assert (status, body) == (200, receipt)
 
 
 async def restart_without_node1(cluster):
@@ -54,22 +51,27 @@ async def restart_without_node1(cluster):
     await cluster.wait_until_ready()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="snapshot_rollback_loses_uploads: a node cannot tell that a block-level snapshot has "
-    "replaced its disk",
-)
-async def test_upload_survives_the_rollback_of_one_device(create_cluster):
+async def test_an_undetectable_rollback_leaves_one_history_that_a_resend_completes(create_cluster):
+    """node1 and node3 cannot tell it from a power failure. See journal/disk-guard.md."""
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
     await cluster.kill_nodes("node3")
-    copy = await cluster.copy_data_directory("node2")
+    copy = await cluster.copy_data_directory("node1")
     (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
-    await cluster.kill_nodes("node1", "node2")
-    await cluster.damage_disk("node2", "device-rollback", copy)
-    await restart_without_node1(cluster)
-    check_receipt(config, tokens["bus"], receipt, "node2")
+    await cluster.kill_nodes("node2", "node1")
+    await cluster.damage_disk("node1", "device-rollback", copy)
+    cluster.start_nodes("node1", "node3")
+    await cluster.wait_until_ready()
+    path = "/v1/sites/bus/rounds/1/uploads/1"
+    status, _ = await asyncio.to_thread(call_until_answered, config, tokens["bus"], "GET", path)
+    assert status == 404
+    receipts = await asyncio.to_thread(send_uploads, config, tokens, 2)
+    assert await asyncio.to_thread(send_uploads, config, tokens) == [receipt]
+    # node2 has applied the lost entry, and must adopt the majority's history.
+    cluster.start_nodes("node2")
+    await cluster.wait_until_ready()
+    for name in cluster.names:
+        await asyncio.to_thread(assert_receipts_exist, config, tokens, [receipt, *receipts], name)
 
 
 @pytest.mark.fault_matrix

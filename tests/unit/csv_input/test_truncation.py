@@ -7,7 +7,6 @@ from protoblend.csv_input.columns import ColumnOptions
 from protoblend.csv_input.rows import Row, RowReader
 from protoblend.site.agent.label_file import read_label_file
 from tests.support.agent_rows import PipeInput
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.mark.parametrize("stream_type", [io.StringIO, PipeInput])
@@ -74,13 +73,12 @@ def test_short_file_may_end_with_a_shorter_complete_time(cells):
     assert len(read_label_file(stream, ColumnOptions(time_zone=UTC)).labels) == 2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="short_file_hides_truncation: a complete file without a line end has the same bytes",
-)
 @pytest.mark.parametrize("text", ["a,label\n0.5,12\n0.5,12", "label,a\n3,22\n3,24"])
-def test_file_that_is_cut_within_its_last_number_is_invalid(text):
-    *_, last_row = RowReader(io.StringIO(text[:-1]))
-    with check_promise():
-        assert not isinstance(last_row, Row)
+def test_an_undetectable_cut_changes_only_the_last_row(text):
+    """`text[:-1]` is also a complete file. See journal/bugs/bug-short-file-hides-truncation.md."""
+
+    def read_rows(text):
+        return [(row.label, list(row.features)) for row in RowReader(io.StringIO(text))]
+
+    assert read_rows(text[:-1]) == read_rows(text[:-1] + "\n")
+    assert read_rows(text[:-1])[:-1] == read_rows(text)[:-1] != []

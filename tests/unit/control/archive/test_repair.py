@@ -16,7 +16,6 @@ from protoblend.protocol.errors import ErrorCode, UnavailableError
 from protoblend.storage import segments
 from protoblend.storage.segments import SegmentKey
 from tests.support.devices import hide_timestamps
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Clock, Gate
 
 KEY = SegmentKey("uploads", 1)
@@ -314,13 +313,8 @@ async def test_a_long_scrub_leaves_time_for_repairs_and_reaches_every_file(
     assert scanned_keys >= {SegmentKey("uploads", number) for number in range(1, 13)}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="lost_manifest_costs_round: once the log is compacted, only the manifest says which "
-    "site sent which payload",
-)
-async def test_a_manifest_that_every_node_has_lost_is_rebuilt(cluster):
+async def test_a_manifest_that_every_node_has_lost_is_reported_and_not_guessed(cluster):
+    """See journal/bugs/bug-lost-manifest-costs-round.md."""
     digests = await cluster.commit_uploads(SITE_IDS)
     for _ in range(2):
         await cluster.close_round()
@@ -330,6 +324,9 @@ async def test_a_manifest_that_every_node_has_lost_is_rebuilt(cluster):
         node.get_path("manifest", 1).unlink()
         await cluster.start_node(name)
     await cluster.nodes["a"].repairer.repair()
-    with check_promise(LostRecordsError):
-        manifest = await cluster.nodes["a"].archive.get_manifest(1)
-        assert set(manifest.list_stored_digests()) == digests
+    node = cluster.nodes["a"]
+    with pytest.raises(LostRecordsError, match="round 1 is lost"):
+        await node.archive.get_manifest(1)
+    assert node.repairer.lost_segments == {SegmentKey("manifest", 1)}
+    assert node.store.list_digests(SegmentKey("uploads", 1)) == digests
+    assert (await node.archive.get_manifest(2)).record.round == 2
