@@ -32,6 +32,7 @@ def list_protected_routes(api, site_id):
     """Every route under /v1 except the open round, with its parameters filled in."""
     values = {"site_id": site_id, "round": api.get_open_round(), "sequence": 0}
     values |= {"name": "node3", "category": "silent", "pin_id": "backup"}
+    values |= {"space": "a", "token_id": "a"}
     return [
         (method.upper(), path.format(**values))
         for path, methods in api.send_request("GET", "/openapi.json").message["paths"].items()

@@ -22,6 +22,8 @@ from tests.support.api_client import MSGPACK, ApiClient, create_upload_body
 API_PAGE = Path(__file__).parents[2] / "docs/api.md"
 EXAMPLE_COUNT = 15
 SITE_ID = "site-0"
+JOIN_TOKEN = "pbj1." + "0" * 64
+NEW_JOIN_TOKEN = {"token": JOIN_TOKEN, "max_use_count": 99, "lifetime_seconds": 3600}
 DISRUPTIVE_OPERATIONS = {"remove_node", "set_node_keys"}
 CHECKS = [
     checks.status_code_conformance,
@@ -48,6 +50,7 @@ def api(embedded_cluster):
     for value in (1.0, 1.1, 1.2):
         client.put_upload(client.enroll_site(), 1, 0, create_upload_body(value, tags={"a": "b"}))
     client.close_round()
+    client.call_admin("POST", "/v1/admin/join-tokens", NEW_JOIN_TOKEN)
     return client
 
 
@@ -60,8 +63,8 @@ def schema(api):
 
 
 def send_case(api, name, case):
-    is_site_operation = OPERATIONS[name].token == "site"
-    token = api.tokens[SITE_ID] if is_site_operation else api.cluster.admin_token
+    tokens = {"site": api.tokens[SITE_ID], "join": JOIN_TOKEN}
+    token = tokens.get(OPERATIONS[name].token, api.cluster.admin_token)
     return case.call_and_validate(
         base_url=api.cluster.urls[0],
         headers={"Authorization": f"Bearer {token}"},
@@ -96,7 +99,7 @@ def test_a_successful_response_conforms(api, schema, name):
     operation = schema.find_operation_by_id(name)
     round_number = api.get_open_round() if name == "put_upload" else 1
     values = {"site_id": SITE_ID, "round": round_number, "sequence": 0, "category": "silent"}
-    values["pin_id"] = "backup"
+    values |= {"pin_id": "backup", "space": "a"}
     bodies = {
         "put_upload": create_upload_body(),
         "define_space": {"space": "a", "subject": "encoder", "value": "b"},
@@ -104,6 +107,10 @@ def test_a_successful_response_conforms(api, schema, name):
         "add_operator": {"name": "analyst", "role": "viewer"},
         "delete_sites": {"site_ids": [api.enroll_site()]},
         "rotate_admin_token": {"token": api.cluster.admin_token},
+        "replace_space": {"site_id": SITE_ID},
+        "join_site": {"secret": "0" * 64},
+        "add_join_token": NEW_JOIN_TOKEN | {"token": "pbj1." + "1" * 64},
+        "configure_sites": {"groups": [{"site_ids": [SITE_ID], "change": {"capacity": 9}}]},
         "reserve_start_time": {"start_time": 1},
         "read_records": {"key": ["uploads", 1], "digests": []},
     }
@@ -112,6 +119,11 @@ def test_a_successful_response_conforms(api, schema, name):
         key_id = api.call_admin("GET", "/v1/admin/secrets/node")["key_id"]
         signature = sign_certificate_change(key, cluster_id, key_id, CertificateChange())
         bodies[name] = {"ca_signature": signature}
+    if name == "join_site":
+        values["site_id"] = "joining"
+    if name == "revoke_join_token":
+        token = api.call_admin("POST", "/v1/admin/join-tokens", bodies["add_join_token"])
+        values["token_id"] = token["token_id"]
     if name == "remove_operator":
         values["name"] = "leaver"
         api.call_admin("POST", "/v1/admin/operators", {"name": "leaver", "role": "viewer"})

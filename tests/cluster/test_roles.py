@@ -17,7 +17,7 @@ PUBLIC_OPERATIONS = {"get_liveness", "get_readiness", "get_openapi_document"}
 SITE_OPERATIONS = {"put_upload", "get_receipt", "get_blend", "define_space"}
 VIEWER_OPERATIONS = {
     *("get_status", "get_settings", "get_versions", "list_sites", "get_explanation"),
-    "get_revision",
+    *("get_revision", "list_definitions", "list_join_tokens"),
     *("list_rounds", "get_overview", "get_fleet", "list_category_sites", "get_report"),
 }
 OPERATORS = {"viewer", "admin"}
@@ -77,6 +77,8 @@ def get_expected_access(name):
         return "optional", {"anonymous", *OPERATORS}
     if name == "get_current_round":
         return "any", VALID_CALLERS
+    if name == "join_site":
+        return "join", set()
     if name in SITE_OPERATIONS:
         return "site", {"site"}
     return ("viewer", OPERATORS) if name in VIEWER_OPERATIONS else ("admin", {"admin"})

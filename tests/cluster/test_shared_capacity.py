@@ -15,7 +15,6 @@ from protoblend.protocol.uploads import (
 )
 from tests.support.api_client import MSGPACK, ApiClient
 from tests.support.deltas import put_whole
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.fixture(scope="module")
@@ -80,11 +79,6 @@ def test_faulty_sites_leave_a_definition_for_a_healthy_one(start_cluster):
     assert value == "a"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="first_definition_is_final: a space keeps the definition of a site that was revoked",
-)
 def test_definition_of_a_revoked_site_can_be_replaced(start_cluster):
     api = ApiClient(start_cluster(1).cluster)
     faulty_id = api.enroll_site()
@@ -92,8 +86,41 @@ def test_definition_of_a_revoked_site_can_be_replaced(start_cluster):
     api.change_sites([faulty_id], "revoke")
     api.close_round()
     value = define_space(api, api.enroll_site(), "shared", "right")
-    with check_promise():
-        assert value == "right"
+    assert value == "right"
+
+
+def test_a_definition_that_another_site_received_outlasts_its_site(start_cluster):
+    api = ApiClient(start_cluster(1).cluster)
+    first_id = api.enroll_site()
+    assert define_space(api, first_id, "shared", "adopted") == "adopted"
+    assert define_space(api, api.enroll_site(), "shared", "adopted") == "adopted"
+    api.change_sites([first_id], "revoke")
+    assert define_space(api, api.enroll_site(), "shared", "other") == "adopted"
+
+
+def test_an_admin_replaces_a_definition_at_the_close_after_the_chosen_site_proposes(api):
+    def get_configuration(site_id):
+        response = api.send_request("GET", "/v1/rounds/current", token=api.tokens[site_id])
+        return {k: v for k, v in response.message["configuration"].items() if k != "settings"}
+
+    def replace_space(space, site_id):
+        path, token = f"/v1/admin/spaces/{space}", api.cluster.admin_token
+        return api.send_request("PUT", path, {"site_id": site_id}, token=token).outcome
+
+    faulty_id, chosen_id = api.enroll_site(), api.enroll_site()
+    assert define_space(api, faulty_id, "replaced", "wrong") == "wrong"
+    assert replace_space("undefined", chosen_id) == (409, "change_refused")
+    assert replace_space("replaced", "unknown-site") == (409, "change_refused")
+    assert replace_space("replaced", chosen_id) == 204
+    assert get_configuration(chosen_id) == {"requested_definitions": ["replaced/columns"]}
+    assert get_configuration(faulty_id) == {}
+    api.close_round()
+    assert define_space(api, faulty_id, "replaced", "other") == "wrong"
+    assert define_space(api, chosen_id, "replaced", "right") == "wrong"
+    assert get_configuration(chosen_id) == {}
+    api.close_round()
+    assert get_configuration(faulty_id) == {"definition_revision": 1}
+    assert define_space(api, faulty_id, "replaced", "wrong") == "right"
 
 
 def test_faulty_sites_leave_a_healthy_one_its_space(start_cluster):

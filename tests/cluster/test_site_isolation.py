@@ -49,7 +49,7 @@ def test_no_spelling_of_a_path_reaches_another_site(api, site_id):
 
 def test_every_registered_route_refuses_the_token_of_another_site(api):
     values = {"site_id": OTHER_SITE, "round": 1, "sequence": 1, "name": "node1", "category": "x"}
-    values["pin_id"] = "x"
+    values |= {"pin_id": "x", "space": "x", "token_id": "x"}
     open_paths = set()
     for route_method, path in (operation.route.split() for operation in OPERATIONS.values()):
         for method in {route_method, "HEAD" if route_method == "GET" else route_method}:

@@ -45,7 +45,7 @@ def list_viewer_paths():
     values = {"site_id": SITE_IDS, "category": SiteCategory.__args__}
     paths = []
     for operation in OPERATIONS.values():
-        if operation.token not in ("admin", "site"):
+        if operation.token not in ("admin", "site", "join"):
             method, template = operation.route.split()
             assert method == "GET"
             names = re.findall(r"{(\w+)}", template)

@@ -5,9 +5,10 @@ from typing import Annotated, Literal
 import msgspec
 
 from protoblend.protocol.explanations import ClassExplanation
-from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST, MAX_TAG_LENGTH
+from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.rounds import Strategy
+from protoblend.protocol.site_settings import Cohort as Cohort
 from protoblend.protocol.tokens import OPERATOR_TOKEN_PATTERN
 
 # A node refuses a request in which this header names another `cluster_id` than its own.
@@ -17,7 +18,6 @@ CA_SIGNATURE_HEADER = "Protoblend-CA-Signature"
 
 Role = Literal["aggregator", "worker"]
 OperatorRole = Literal["viewer", "admin"]
-_Tag = Annotated[str, msgspec.Meta(max_length=MAX_TAG_LENGTH)]
 _OperatorToken = Annotated[str, msgspec.Meta(pattern=OPERATOR_TOKEN_PATTERN)]
 # `enroll` is idempotent, and gives a revoked site a new token. Only `enroll` and `rotate`
 # return tokens.
@@ -114,13 +114,6 @@ class ChangeRevision(msgspec.Struct):
 
 class SiteSelection(msgspec.Struct, forbid_unknown_fields=True):
     site_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_SITES_PER_ADMIN_REQUEST)]
-
-
-class Cohort(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
-    """A site's inventory tags. An empty one is unknown."""
-
-    room_type: _Tag = ""
-    hardware: _Tag = ""
 
 
 class SiteChange(SiteSelection, omit_defaults=True):

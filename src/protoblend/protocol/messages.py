@@ -2,6 +2,8 @@
 
 import msgspec
 
+from protoblend.protocol.site_settings import SiteConfiguration
+
 JSON_MEDIA_TYPE = "application/json"
 MSGPACK_MEDIA_TYPE = "application/msgpack"
 
@@ -28,6 +30,8 @@ class CurrentRound(msgspec.Struct, frozen=True):
     expected_blend_seconds: float = 0.0
     # Since the previous round closed, which an operator can do early. Zero if unknown.
     seconds_since_close: float = 0.0
+    # Only for a site's token, from feature level 5 on.
+    configuration: SiteConfiguration | msgspec.UnsetType = msgspec.UNSET
 
 
 class Receipt(msgspec.Struct, frozen=True):

@@ -22,3 +22,17 @@ class SpaceDefinition(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
     @property
     def key(self) -> str:
         return f"{self.space}/{self.subject}"
+
+
+class DefinitionSummary(msgspec.Struct):
+    space: str
+    subject: str
+    value: str
+    # The site that proposed `value`.
+    site_id: str
+    # The site whose definition will replace it.
+    next_site_id: str | None
+
+
+class DefinitionSource(msgspec.Struct, forbid_unknown_fields=True):
+    site_id: str

@@ -1,7 +1,7 @@
 """Token formats. Nodes store only a token's verifier, from which the token cannot be computed.
 
-A site token is `pb1.<site_id in base64url>.<generation>.<HMAC-SHA-256 under a site key>`. An
-operator token is a random string without a dot.
+A site token is `pb1.<site_id in base64url>.<generation>.<HMAC-SHA-256 under a site key>`. A site
+that has joined chose the last part itself. An operator token is a random string without a dot.
 """
 
 import base64
@@ -28,8 +28,12 @@ def create_operator_token() -> str:
 
 
 def create_site_token(key: bytes, site_id: str, generation: int) -> bytes:
-    claim = b"%s%s.%d" % (SITE_TOKEN_PREFIX, _encode_base64(site_id.encode()), generation)
-    return claim + b"." + _encode_base64(hmac.digest(key, claim, "sha256"))
+    claim = format_site_token(site_id, generation, b"")
+    return claim + _encode_base64(hmac.digest(key, claim[:-1], "sha256"))
+
+
+def format_site_token(site_id: str, generation: int, secret: bytes) -> bytes:
+    return b"%s%s.%d.%s" % (SITE_TOKEN_PREFIX, _encode_base64(site_id.encode()), generation, secret)
 
 
 def parse_site_token(token: bytes) -> tuple[str, int]:

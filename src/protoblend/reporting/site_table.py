@@ -144,7 +144,7 @@ class TableBuilder:
         round_number: int,
         first_recent_round: int,
         is_participating: Mask,
-        enrolled_cohorts: list[Cohort],
+        enrolled_cohorts: Sequence[Cohort],
         unreliable_sites: Sequence[UnreliableSite] = (),
     ) -> SiteTable:
         profiles = self._drop_unused_profiles()

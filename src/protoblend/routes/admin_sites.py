@@ -10,10 +10,13 @@ from protoblend.control.archive.checkpointer import Checkpointer
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.commands import (
     FEATURE_LEVEL_0_4_0,
+    MAX_ENTRY_SIZE_BYTES,
     AuditRecord,
     ChangeSites,
+    ConfigureSites,
     DeleteSites,
     FinishRotation,
+    encode_command,
 )
 from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.admin import (
@@ -26,6 +29,7 @@ from protoblend.protocol.admin import (
 )
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
+from protoblend.protocol.site_settings import SiteGroups
 from protoblend.reporting import inventory
 from protoblend.reporting.explanation import SiteExplainer
 from protoblend.reporting.redaction import redact_explanation
@@ -82,7 +86,7 @@ class InventoryRoutes:
         if change.keep_uploads:
             self._follower.require_feature_level(FEATURE_LEVEL_0_4_0)
         action = "rotate --keep-uploads" if change.keep_uploads else change.action
-        audit = self._create_audit_entry(request, action, change.site_ids)
+        audit = _create_audit_entry(request, action, _join_site_ids(change.site_ids))
         rotated_for = _parse_rotated_for(request)
 
         def prepare_change(_: ClusterState) -> tuple[ChangeSites, dict[str, str]]:
@@ -96,6 +100,33 @@ class InventoryRoutes:
             tokens = await self._committer.commit_change(request[context.CHANGE], prepare_change)
         await context.confirm_revocation(self._follower, self._checkpointer)
         return context.create_response(request, tokens)
+
+    @Operation(
+        "PATCH /v1/admin/site-settings",
+        "Change the settings of every given site, or of none",
+        {204: None},
+        request=SiteGroups,
+        query=context.CHANGE_QUERY,
+        errors=context.CHANGE_ERRORS,
+    )
+    async def configure_sites(self, request: web.Request) -> web.Response:
+        groups = (await context.read_message(request, SiteGroups)).groups
+        detail = "; ".join(
+            f"{msgspec.json.encode(group.change).decode()}: {_join_site_ids(group.site_ids)}"
+            for group in groups
+        )
+        audit = _create_audit_entry(request, "configure", detail)
+        command = ConfigureSites(groups=groups, audit=audit)
+        if (size_bytes := len(encode_command(command))) > MAX_ENTRY_SIZE_BYTES:
+            raise ProblemError(
+                ErrorCode.BODY_TOO_LARGE,
+                f"with its audit entry, the change has {size_bytes} bytes; the limit is "
+                f"{MAX_ENTRY_SIZE_BYTES}",
+            )
+        await self._committer.commit_change(
+            request[context.CHANGE], lambda _: (ConfigureSites(groups=groups, audit=audit), None)
+        )
+        return web.Response(status=204)
 
     @Operation(
         "DELETE /v1/admin/site-rotations",
@@ -121,7 +152,7 @@ class InventoryRoutes:
     )
     async def delete_sites(self, request: web.Request) -> web.Response:
         site_ids = (await context.read_message(request, SiteSelection)).site_ids
-        audit = self._create_audit_entry(request, "delete", site_ids)
+        audit = _create_audit_entry(request, "delete", _join_site_ids(site_ids))
         allows_unknown = _parse_query(request, _DeletionQuery).allow_unknown
 
         def prepare_change(state: ClusterState) -> tuple[DeleteSites, tuple[int, int]]:
@@ -160,17 +191,20 @@ class InventoryRoutes:
             explanation = redact_explanation(explanation)
         return context.create_response(request, explanation)
 
-    def _create_audit_entry(
-        self, request: web.Request, action: str, site_ids: list[str]
-    ) -> AuditRecord:
-        """Raises `ProblemError` for an invalid identifier."""
-        for site_id in site_ids:
-            validate_identifier("site_id", site_id)
-        entry = context.create_audit_entry(request, f"sites {action}", ", ".join(site_ids))
-        if len(entry.detail) > _MAX_UNCOMPRESSED_DETAIL_LENGTH:
-            data = zlib.compress(entry.detail.encode(), level=1)
-            return msgspec.structs.replace(entry, detail="", compressed_detail=data)
-        return entry
+
+def _join_site_ids(site_ids: list[str]) -> str:
+    """Raises `ProblemError` for an invalid identifier."""
+    for site_id in site_ids:
+        validate_identifier("site_id", site_id)
+    return ", ".join(site_ids)
+
+
+def _create_audit_entry(request: web.Request, action: str, detail: str) -> AuditRecord:
+    entry = context.create_audit_entry(request, f"sites {action}", detail)
+    if len(entry.detail) > _MAX_UNCOMPRESSED_DETAIL_LENGTH:
+        data = zlib.compress(entry.detail.encode(), level=1)
+        return msgspec.structs.replace(entry, detail="", compressed_detail=data)
+    return entry
 
 
 def _parse_query(request: web.Request, query_type: type[_Query]) -> _Query:

@@ -24,6 +24,7 @@ from protoblend.routes.admin_rounds import RoundRoutes
 from protoblend.routes.admin_sites import InventoryRoutes
 from protoblend.routes.dashboard import DashboardRoutes
 from protoblend.routes.health import HealthRoutes
+from protoblend.routes.joins import JoinRoutes
 from protoblend.routes.schemas import (
     PARAMETERS,
     Schema,
@@ -36,6 +37,7 @@ from protoblend.serving.http.site_operations import SITE_OPERATIONS
 
 OPERATIONS = SITE_OPERATIONS | collect_operations(
     SpaceRoutes,
+    JoinRoutes,
     HealthRoutes,
     ClusterRoutes,
     BackupRoutes,
@@ -54,11 +56,13 @@ _DESCRIPTION = (
 )
 _SECURITY_SCHEMES = {
     "site_token": "From `protoblend sites enroll`. It opens only that site's paths.",
+    "join_token": "From `protoblend sites join-token create`. It can only enroll new sites.",
     "admin_token": "`admin.token` in the cluster directory, or another admin's token.",
     "viewer_token": "From `protoblend operators add NAME --role viewer`.",
 }
 _SCHEMES_BY_TOKEN = {
     "site": ["site_token"],
+    "join": ["join_token"],
     "admin": ["admin_token"],
     "viewer": ["viewer_token", "admin_token"],
     "any": ["site_token", "viewer_token", "admin_token"],
@@ -67,6 +71,7 @@ _SCHEMES_BY_TOKEN = {
 }
 _TAGS_BY_TOKEN = {
     "site": "site",
+    "join": "site",
     "any": "site",
     "viewer": "admin",
     "admin": "admin",

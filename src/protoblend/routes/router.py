@@ -1,6 +1,7 @@
 """Turns declared operations into aiohttp routes that check the caller's token first."""
 
 import contextlib
+import re
 import time
 
 from aiohttp import hdrs, web
@@ -12,6 +13,7 @@ from protoblend.control.consensus.follower import LogFollower
 from protoblend.protocol.admin import CA_SIGNATURE_HEADER, CLUSTER_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.identifiers import validate_identifier
+from protoblend.protocol.joins import JOIN_TOKEN_PATTERN
 from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.routes import context
 from protoblend.routes.context import OPERATOR
@@ -45,6 +47,8 @@ class Router:
                 with contextlib.suppress(UnavailableError):
                     if hdrs.AUTHORIZATION in request.headers:
                         request[OPERATOR] = await self._authorize_operator(request, operation)
+            elif operation.token == "join":
+                await self._require_join_token(request)
             elif operation.token != "none":
                 await self._admit_operator(request, operation)
             return await handler(request)
@@ -69,6 +73,14 @@ class Router:
         request[context.CHANGE] = ChangeRequest(
             request[OPERATOR], arrival_time, arrival_revision, expected_revision, change_id
         )
+
+    async def _require_join_token(self, request: web.Request) -> None:
+        """The handler decides whether the token is valid."""
+        authorization = request.headers.get(hdrs.AUTHORIZATION, "")
+        scheme, _, token = authorization.partition(" ")
+        if scheme.lower() != "bearer" or not re.search(JOIN_TOKEN_PATTERN, token.strip()):
+            await self._authenticator.authenticate(authorization)
+            raise ProblemError(ErrorCode.FORBIDDEN, "this path needs a join token")
 
     async def _authorize_site(self, request: web.Request) -> None:
         site = await self._authenticator.authenticate(request.headers.get(hdrs.AUTHORIZATION, ""))

@@ -35,6 +35,8 @@ _Rows = Annotated[
 PARAMETERS: dict[str, tuple[object, str]] = {
     "site_id": (_Identifier, "The site."),
     "name": (_Identifier, "The node or the operator."),
+    "token_id": (_Identifier, "The join token's identifier."),
+    "space": (_Identifier, "The space."),
     "round": (_Integer, "The round."),
     "sequence": (_Integer, "Chosen by the site. Its highest sequence in a round counts."),
     "after": (

@@ -1,24 +1,27 @@
-"""The route through which sites agree on what the embeddings of a space mean."""
+"""The routes through which sites agree on what the embeddings of a space mean."""
 
 import msgspec
 from aiohttp import web
 
 from protoblend.control.consensus.follower import LogFollower
-from protoblend.control.state.commands import DefineSpace
+from protoblend.control.state.commands import DefineSpace, ReplaceSpace
 from protoblend.protocol.errors import ErrorCode
-from protoblend.protocol.spaces import SpaceDefinition
+from protoblend.protocol.identifiers import validate_identifier
+from protoblend.protocol.spaces import DefinitionSource, DefinitionSummary, SpaceDefinition
 from protoblend.protocol.uploads import validate_media_type
 from protoblend.routes import context
+from protoblend.serving.access.changes import ChangeCommitter
 from protoblend.serving.http.operations import Operation
 
 
 class SpaceRoutes:
-    def __init__(self, follower: LogFollower) -> None:
+    def __init__(self, follower: LogFollower, committer: ChangeCommitter) -> None:
         self._follower = follower
+        self._committer = committer
 
     @Operation(
         "PUT /v1/sites/{site_id}/space-definition",
-        "Propose a definition of a space, and get the first one that any site proposed",
+        "Propose a definition of a space, and get the one that is in force",
         {200: SpaceDefinition},
         token="site",
         request=SpaceDefinition,
@@ -28,8 +31,43 @@ class SpaceRoutes:
         site_id = request.match_info["site_id"]
         validate_media_type(request.content_type)
         proposal = await context.read_message(request, SpaceDefinition)
-        # Definitions are only ever added, so a state that lags gives no wrong answer.
-        if self._follower.state.can_define_space(site_id, proposal):
+        # Authentication has read the log. A later replacement makes the site ask again.
+        state = self._follower.state
+        is_revision = state.space_definitions.is_affected_by(site_id, proposal)
+        if is_revision or state.can_define_space(site_id, proposal):
             await self._follower.submit(DefineSpace(site_id=site_id, definition=proposal))
         value = self._follower.state.space_definitions.get_value(proposal.key)
         return context.create_response(request, msgspec.structs.replace(proposal, value=value))
+
+    @Operation(
+        "GET /v1/admin/spaces",
+        "List the definitions of spaces",
+        {200: list[DefinitionSummary]},
+        token="viewer",
+    )
+    async def list_definitions(self, request: web.Request) -> web.Response:
+        spaces, summaries = self._follower.state.space_definitions, []
+        for key, (value, site_id) in sorted(spaces.entries.items()):
+            space, _, subject = key.rpartition("/")
+            next_site_id = spaces.replacements.get(key, (None, None))[1]
+            summaries.append(DefinitionSummary(space, subject, value, site_id, next_site_id))
+        return context.create_response(request, summaries)
+
+    @Operation(
+        "PUT /v1/admin/spaces/{space}",
+        "Replace a space's definitions by a site's own, at the close after its next proposal",
+        {204: None},
+        request=DefinitionSource,
+        query=context.CHANGE_QUERY,
+        errors=context.CHANGE_ERRORS,
+    )
+    async def replace_space(self, request: web.Request) -> web.Response:
+        validate_identifier("space", space := request.match_info["space"])
+        site_id = (await context.read_message(request, DefinitionSource)).site_id
+        validate_identifier("site_id", site_id)
+        audit = context.create_audit_entry(request, "spaces replace", f"{space} from {site_id}")
+        await self._committer.commit_change(
+            request[context.CHANGE],
+            lambda _: (ReplaceSpace(space=space, site_id=site_id, audit=audit), None),
+        )
+        return web.Response(status=204)

@@ -24,6 +24,7 @@ from protoblend.admin.backup.withdrawn_tokens import (
     split_token_hashes,
 )
 from protoblend.admin.errors import AdminError
+from protoblend.control.state.joins import is_token_withdrawn
 from protoblend.control.state.registry import Registry
 from protoblend.protocol.tokens import ADMIN_NAME
 
@@ -133,6 +134,10 @@ def unite_withdrawals(
                 f"cluster; {_describe_choice(source.link)}"
             )
     registry.withdrawn_token_hashes = b"".join(hashes)
+    for verifier, token in base.join_tokens.items():
+        if is_token_withdrawn(registry, verifier):
+            del registry.join_tokens[verifier]
+            differences.append(f"Revoked, as in another source: join token {token.token_id}.")
     registry.has_all_token_hashes = all(other.has_all_token_hashes for other in registries)
     return registry, conflicts, differences
 
@@ -182,6 +187,15 @@ def _withdraw_tokens(registry: Registry, holders: TokenHolders) -> None:
         registry.sites[site_id] = replace(registry.sites[site_id], revoked=True, verifier=b"")
     for name in holders.operator_names - {ADMIN_NAME}:
         registry.operators.pop(name, None)
+
+
+def _has_other_settings(base: Registry, other: Registry, site_id: str) -> bool:
+    is_different = base.get_site_settings(site_id) != other.get_site_settings(site_id)
+    return is_different and base.get_cohort(site_id) == other.get_cohort(site_id)
+
+
+def _is_lost(base: Registry, join_verifier: bytes) -> bool:
+    return join_verifier not in base.join_tokens and not is_token_withdrawn(base, join_verifier)
 
 
 def _describe_choice(link: Link) -> str:
@@ -252,6 +266,16 @@ def _describe_differences(
             [key for key in shared_ids if base.get_cohort(key) != other.get_cohort(key)],
             f"Not kept: the other room_type or hardware that {name} has for",
             "Correct them with `protoblend sites enroll --file`.",
+        ),
+        (
+            [key for key in shared_ids if _has_other_settings(base, other, key)],
+            f"Not kept: the other settings that {name} has for",
+            "Correct them with `protoblend sites configure`.",
+        ),
+        (
+            [item.token_id for key, item in other.join_tokens.items() if _is_lost(base, key)],
+            f"Not kept: the join tokens that only {name} has",
+            "If a device needs one, give it another from `protoblend sites join-token create`.",
         ),
     ]
     return [f"{text}: {', '.join(sorted(keys))}. {advice}" for keys, text, advice in rows if keys]

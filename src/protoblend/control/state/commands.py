@@ -19,10 +19,12 @@ from protoblend.protocol.admin import (
     SiteAction,
     Versions,
 )
+from protoblend.protocol.joins import JoinTokenSummary
 from protoblend.protocol.limits import MAX_INTEGER
 from protoblend.protocol.reports import LabellingVisit
 from protoblend.protocol.room_types import ALL_ROOM_TYPES, NO_ROOM_TYPE
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, NEWEST_ALGORITHM_VERSION, DeltaBase
+from protoblend.protocol.site_settings import SiteGroup
 from protoblend.protocol.spaces import SpaceDefinition
 
 # The feature level that release 0.3.1 introduced.
@@ -266,7 +268,7 @@ class RecordReport(_Command, frozen=True, tag="outcomes/2"):
 
 
 class DefineSpace(_Command, frozen=True, tag="space/1"):
-    """Store `definition`, unless its space already has one."""
+    """Propose `definition`. See `SpaceDefinitions`."""
 
     feature_level: ClassVar[int] = 3
     site_id: str
@@ -344,6 +346,40 @@ class RecordKeys(AdminCommand, frozen=True, tag="keys/1"):
     withdrawn_fingerprints: list[str] = []
 
 
+class _FleetCommand(AdminCommand, frozen=True):
+    feature_level: ClassVar[int] = FEATURE_LEVEL_0_4_0
+
+
+class ConfigureSites(_FleetCommand, frozen=True, tag="configure/1"):
+    groups: list[SiteGroup]
+
+
+class ReplaceSpace(_FleetCommand, frozen=True, tag="replace-space/1"):
+    """The next proposals of `site_id` replace the definitions of `space`."""
+
+    space: str
+    site_id: str
+
+
+class AddJoinToken(_FleetCommand, frozen=True, tag="add-join-token/1"):
+    verifier: bytes
+    token: JoinTokenSummary
+
+
+class RevokeJoinToken(_FleetCommand, frozen=True, tag="revoke-join-token/1"):
+    token_id: str
+
+
+class JoinSite(_Command, frozen=True, tag="join/1"):
+    """Enroll a new site. A second copy is refused: the site exists, or its generation has risen."""
+
+    feature_level: ClassVar[int] = FEATURE_LEVEL_0_4_0
+    join_verifier: bytes
+    token: TokenRecord
+    # Its time decides whether the join token has expired.
+    audit: AuditRecord
+
+
 # Deduplicated by `request_id`.
 AdminChange = (
     ChangeSites
@@ -357,6 +393,10 @@ AdminChange = (
     | RecordAudit
     | RecordKeyDisclosure
     | RecordKeys
+    | ConfigureSites
+    | ReplaceSpace
+    | AddJoinToken
+    | RevokeJoinToken
 )
 OperatorCommand = AdminChange | CloseRound | RemoveVoter
 Command = (
@@ -374,6 +414,7 @@ Command = (
     | ConfirmBackfill
     | RaiseVersions
     | DefineSpace
+    | JoinSite
     | RecordOutcomes
     | RecordReport
 )

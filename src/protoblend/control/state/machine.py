@@ -11,7 +11,7 @@ from typing import Annotated
 
 import msgspec
 
-from protoblend.control.state import commands
+from protoblend.control.state import commands, joins
 from protoblend.control.state.key_record import KeyRecord, read_refused_names
 from protoblend.control.state.latest_rounds import LatestRounds
 from protoblend.control.state.latest_uploads import LatestUpload, LatestUploads
@@ -30,6 +30,7 @@ from protoblend.protocol.rounds import (
     RoundSettings,
     Strategy,
 )
+from protoblend.protocol.site_settings import SiteConfiguration
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.replication.voters import Membership
 
@@ -117,8 +118,16 @@ class ClusterState(Registry, kw_only=True):
 
     @property
     def registry_version(self) -> object:
-        """Differs after every command of an operator."""
-        return self.admin_request_ids[-1:]
+        """Differs after every command of an operator, and after every join."""
+        return self.admin_request_ids[-1:], len(self.sites)
+
+    def get_site_configuration(self, site_id: str) -> SiteConfiguration | msgspec.UnsetType:
+        if self.feature_level < commands.FEATURE_LEVEL_0_4_0:
+            return msgspec.UNSET
+        spaces = self.space_definitions
+        return SiteConfiguration(
+            self.get_site_settings(site_id), spaces.revision, spaces.list_requested_keys(site_id)
+        )
 
     def get_key_record(self) -> KeyRecord:
         if self.feature_level >= commands.FEATURE_LEVEL_0_4_0:
@@ -178,6 +187,15 @@ class ClusterState(Registry, kw_only=True):
             site_id, definition, self.is_shared, uses_reserve=True
         )
 
+    def _define_space(self, site_id: str, definition: SpaceDefinition) -> None:
+        spaces = self.space_definitions
+        if spaces.is_affected_by(site_id, definition):
+            spaces.revise_entry(site_id, definition, self.has_token)
+        elif self.can_define_space(site_id, definition):
+            spaces.entries[definition.key] = definition.value, site_id
+            if self.feature_level >= commands.FEATURE_LEVEL_0_4_0:
+                spaces.unshared_keys.append(definition.key)
+
     def _get_limit_rules(self) -> LimitRules:
         if self.feature_level < commands.FEATURE_LEVEL_0_3_1:
             # The more lenient of the two counts of 0.3.0, so that every acknowledged upload stays.
@@ -213,11 +231,11 @@ class ClusterState(Registry, kw_only=True):
             case _ if isinstance(command, commands.AdminChange):
                 return self._apply_once(command)
             case commands.DefineSpace():
-                if self.can_define_space(command.site_id, definition := command.definition):
-                    self.space_definitions.entries[definition.key] = (
-                        definition.value,
-                        command.site_id,
-                    )
+                self._define_space(command.site_id, command.definition)
+            case commands.JoinSite():
+                if refusal := joins.join_site(self, command):
+                    return refusal
+                self._audit_change(command.audit)
             case commands.RecordOutcomes():
                 self.outcomes.add_round(command.period, command.visits)
             case commands.RecordReport():
@@ -392,6 +410,7 @@ class ClusterState(Registry, kw_only=True):
         deleted_ids = (site_id for site_id in record.excluded_sites if site_id not in self.sites)
         self.latest_rounds.remove_sites(deleted_ids)
         self._apply_retention(command.closed_at)
+        self.space_definitions.activate_replacements()
         origin = record.closes_at if command.is_scheduled else command.closed_at
         closes_at = self._get_next_deadline(origin, command.closed_at)
         self.start_round(record.round + 1, command.closed_at, closes_at)
@@ -508,6 +527,18 @@ class ClusterState(Registry, kw_only=True):
                 return self._change_operators(command)
             case commands.RemoveWorker():
                 return self._remove_worker(command.name)
+            case commands.ConfigureSites():
+                changes = {key: group.change for group in command.groups for key in group.site_ids}
+                return self._configure_sites(changes)
+            case commands.ReplaceSpace(site_id=site_id) if not self.has_token(site_id):
+                return Refusal(f"site {site_id!r} is not enrolled, or is revoked")
+            case commands.ReplaceSpace():
+                if not self.space_definitions.request_replacement(command.space, command.site_id):
+                    return Refusal(f"space {command.space!r} has no definition")
+            case commands.AddJoinToken():
+                return joins.add_join_token(self, command)
+            case commands.RevokeJoinToken():
+                return joins.revoke_join_token(self, command.token_id)
         return None
 
     def _audit_change(self, entry: commands.AuditRecord | None) -> None:

@@ -13,14 +13,24 @@ from msgspec.structs import replace
 
 from protoblend.control.state import commands
 from protoblend.control.state.commands import AuditRecord, Operator
-from protoblend.protocol.admin import Cohort
+from protoblend.protocol.joins import JoinTokenSummary
 from protoblend.protocol.room_types import ALL_ROOM_TYPES, NO_ROOM_TYPE
+from protoblend.protocol.site_settings import (
+    MAX_OTHER_TAG_COUNT,
+    Cohort,
+    SettingsChange,
+    SiteSettings,
+    describe_tag_excess,
+)
 from protoblend.protocol.tokens import ADMIN_NAME
 
 MAX_AUDIT_ENTRY_COUNT = 20_000
 MAX_COMPRESSED_AUDIT_BYTES = 32 << 20
 MAX_OPERATOR_COUNT = 1000
 TOKEN_HASH_SIZE_BYTES = 8
+# The `key_index` of a token that a device chose when it joined. No site key yields it.
+DEVICE_KEY_INDEX = 0xFFFF
+JOIN_ACTION = "sites join"
 # In a set of recipients, this and an operator's name mark a token from an unfinished rotation. No
 # operator's name has a slash.
 _ROTATION_PREFIX = "rotation/"
@@ -66,7 +76,8 @@ class Registry(msgspec.Struct, kw_only=True):
     excluded_sites: set[str] = set()
     # Level 2 from here on. The revision rises with each change by an operator.
     revision: int = 0
-    cohorts: list[Cohort] = msgspec.field(default_factory=lambda: [Cohort()])
+    # The distinct settings of sites, by `cohort_index`. Below level 5, each is only a `Cohort`.
+    cohorts: list[SiteSettings] = msgspec.field(default_factory=lambda: [SiteSettings()])
     # Above the generation of every deleted site, so that no token is ever issued twice.
     min_token_generation: int = 1
     # Empty until the first `ChangeOperators`. Until then, each node's bundle identifies the admin.
@@ -84,9 +95,22 @@ class Registry(msgspec.Struct, kw_only=True):
     has_all_token_hashes: bool = False
     # Digests of other clusters' audit entries, whose withdrawals a restore has already applied.
     applied_entry_digests: set[bytes] = set()
+    # Level 5. By verifier.
+    join_tokens: dict[bytes, JoinTokenSummary] = {}
+
+    def get_site_settings(self, site_id: str) -> SiteSettings:
+        return self.cohorts[self.sites.get(site_id, _UNKNOWN_SITE).cohort_index]
 
     def get_cohort(self, site_id: str) -> Cohort:
-        return self.cohorts[self.sites.get(site_id, _UNKNOWN_SITE).cohort_index]
+        settings = self.get_site_settings(site_id)
+        return Cohort(settings.room_type, settings.hardware)
+
+    def intern_settings(self, items: Iterable[SiteSettings]) -> list[int]:
+        """Return the `cohort_index` of each item."""
+        indexes = {settings: index for index, settings in enumerate(self.cohorts)}
+        item_indexes = [indexes.setdefault(settings, len(indexes)) for settings in items]
+        self.cohorts += itertools.islice(indexes, len(self.cohorts), None)
+        return item_indexes
 
     def has_token(self, site_id: str) -> bool:
         return not self.sites.get(site_id, _UNKNOWN_SITE).revoked
@@ -98,10 +122,14 @@ class Registry(msgspec.Struct, kw_only=True):
     def is_token_known_to(self, site_id: str, operator_name: str) -> bool:
         """Return whether the operator was shown the site's valid token, or its site key."""
         site = self.sites.get(site_id, _UNKNOWN_SITE)
-        return not site.revoked and (
-            operator_name == ADMIN_NAME
-            or operator_name in self.recipient_sets[site.recipient_set_index]
-            or site.key_index < self.disclosed_key_counts.get(operator_name, 0)
+        return (
+            not site.revoked
+            and site.key_index != DEVICE_KEY_INDEX
+            and (
+                operator_name == ADMIN_NAME
+                or operator_name in self.recipient_sets[site.recipient_set_index]
+                or site.key_index < self.disclosed_key_counts.get(operator_name, 0)
+            )
         )
 
     def needs_rotation(self, site_id: str, operator_name: str) -> bool:
@@ -141,7 +169,10 @@ class Registry(msgspec.Struct, kw_only=True):
     def _append_audit_entry(self, entry: AuditRecord) -> None:
         self.revision += 1
         self.audit_log.append(entry)
-        del self.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
+        if len(self.audit_log) > MAX_AUDIT_ENTRY_COUNT:
+            # Joins expire first, so they displace at most half of the operators' entries.
+            older = itertools.islice(self.audit_log, MAX_AUDIT_ENTRY_COUNT // 2)
+            del self.audit_log[next((i for i, e in enumerate(older) if e.action == JOIN_ACTION), 0)]
         if entry.compressed_detail:
             size_bytes = sum(len(item.compressed_detail) for item in self.audit_log)
             while size_bytes > MAX_COMPRESSED_AUDIT_BYTES:
@@ -157,6 +188,8 @@ class Registry(msgspec.Struct, kw_only=True):
                 holders = (self.sites.get(token.site_id, _UNKNOWN_SITE) for token in command.tokens)
             case commands.ChangeOperators():
                 holders = self.operators.values()
+            case commands.RevokeJoinToken():
+                return {verifier[:TOKEN_HASH_SIZE_BYTES] for verifier in self.join_tokens}
         return {holder.verifier[:TOKEN_HASH_SIZE_BYTES] for holder in holders if holder.verifier}
 
     def _record_room_type(self, site_id: str, bucket: int) -> None:
@@ -199,20 +232,31 @@ class Registry(msgspec.Struct, kw_only=True):
                 cohort_index=previous.cohort_index,
                 room_type_bucket=previous.room_type_bucket,
             )
-        indexes = {cohort: index for index, cohort in enumerate(self.cohorts)}
-        for site_id, change in command.cohorts.items():
-            if (site := self.sites.get(site_id)) is not None:
-                old = self.cohorts[site.cohort_index]
-                cohort = Cohort(change.room_type or old.room_type, change.hardware or old.hardware)
-                index = indexes.setdefault(cohort, len(self.cohorts))
-                if index == len(self.cohorts):
-                    self.cohorts.append(cohort)
-                self.sites[site_id] = replace(site, cohort_index=index)
+        self._configure_sites(
+            {
+                site_id: SettingsChange(cohort.room_type, cohort.hardware)
+                for site_id, cohort in command.cohorts.items()
+                if site_id in self.sites
+            }
+        )
         holders = self.get_token_holders(command.audit.operator) if command.audit else set()
         if command.rotated_for is not None:
             holders.add(_ROTATION_PREFIX + command.rotated_for)
         if holders:
             self._add_recipients(holders, command.shown_site_ids)
+        return None
+
+    def _configure_sites(self, changes: dict[str, SettingsChange]) -> Refusal | None:
+        """Change the settings of every site, or of none."""
+        if refusal := self.refuse_unknown_sites(list(changes)):
+            return refusal
+        apply_change = functools.cache(SettingsChange.apply)
+        results = [apply_change(item, self.get_site_settings(key)) for key, item in changes.items()]
+        for site_id, settings in zip(changes, results, strict=True):
+            if (tag_count := len(settings.other_tags)) > MAX_OTHER_TAG_COUNT:
+                return Refusal(f"site {site_id!r}: {describe_tag_excess(tag_count)}")
+        for site_id, index in zip(changes, self.intern_settings(results), strict=True):
+            self.sites[site_id] = replace(self.sites[site_id], cohort_index=index)
         return None
 
     def _finish_rotation(self, operator_name: str | None) -> None:

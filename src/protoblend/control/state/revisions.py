@@ -48,12 +48,14 @@ class ChangeRevisions(msgspec.Struct):
 def _get_buckets(command: commands.AdminCommand) -> set[int]:
     site_ids: Iterable[str] = ()
     match command:
-        case commands.ChangeSettings():
+        case commands.ChangeSettings() | commands.ReplaceSpace():
             return {_SETTINGS_BUCKET}
         case commands.RemoveWorker():
             return {_WORKERS_BUCKET}
         case commands.ChangeSites() | commands.DeleteSites():
             site_ids = command.site_ids
+        case commands.ConfigureSites():
+            site_ids = (site_id for group in command.groups for site_id in group.site_ids)
         case commands.IssueTokens():
             issued_ids = (token.site_id for token in command.tokens)
             site_ids = {*issued_ids, *command.shown_site_ids, *command.cohorts}

@@ -1,4 +1,8 @@
-"""The definitions of spaces. The first one for each space and subject is final."""
+"""The definitions of spaces. See journal/space-definitions.md.
+
+The first one for each space and subject stays until an admin replaces it. One that no other site
+has received also gives way once its site has lost its token.
+"""
 
 from collections.abc import Callable
 
@@ -16,6 +20,50 @@ _RESERVED_DEFINITIONS_PER_SITE = 2
 class SpaceDefinitions(msgspec.Struct):
     # By `SpaceDefinition.key`: the value, and the site that proposed it.
     entries: dict[str, tuple[str, str]] = {}
+    # Level 5 from here on. The keys whose value only the site that proposed it has received.
+    unshared_keys: list[str] = []
+    # By key: the value that replaces the entry at the next close, and the site that an admin chose.
+    # The value is empty until that site has proposed it.
+    replacements: dict[str, tuple[str, str]] = {}
+    # Rises with each replaced entry.
+    revision: int = 0
+
+    def list_requested_keys(self, site_id: str) -> tuple[str, ...]:
+        return tuple(key for key, item in self.replacements.items() if item == ("", site_id))
+
+    def is_affected_by(self, site_id: str, definition: SpaceDefinition) -> bool:
+        """Return whether a proposal for a key that has an entry needs `revise_entry`."""
+        key = definition.key
+        return (key in self.unshared_keys and self.entries[key][1] != site_id) or (
+            definition.value != "" and self.replacements.get(key) == ("", site_id)
+        )
+
+    def revise_entry(
+        self, site_id: str, definition: SpaceDefinition, has_token: Callable[[str], bool]
+    ) -> None:
+        key, proposal = definition.key, (definition.value, site_id)
+        if self.replacements.get(key) == ("", site_id):
+            self.replacements[key] = proposal
+        if key not in self.unshared_keys or self.entries[key][1] == site_id:
+            return
+        if definition.value and not has_token(self.entries[key][1]):
+            self.entries[key] = proposal
+            self.revision += 1
+        else:
+            self.unshared_keys.remove(key)
+
+    def request_replacement(self, space: str, site_id: str) -> bool:
+        """Return whether `space` has a definition."""
+        keys = [key for key in self.entries if key.rpartition("/")[0] == space]
+        self.replacements |= dict.fromkeys(keys, ("", site_id))
+        return bool(keys)
+
+    def activate_replacements(self) -> None:
+        """Call this at a close, so that no round has uploads of both definitions."""
+        for key in [key for key, (value, _) in self.replacements.items() if value]:
+            self.entries[key] = self.replacements.pop(key)
+            self.unshared_keys = [other for other in self.unshared_keys if other != key]
+            self.revision += 1
 
     def get_value(self, key: str) -> str:
         return self.entries[key][0] if key in self.entries else ""

@@ -1,5 +1,7 @@
 """Authenticates each site call, and hands it to the component that answers it."""
 
+from msgspec.structs import replace
+
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.machine import ClusterState
 from protoblend.delivery.long_poll import Delivery
@@ -88,8 +90,10 @@ class Dispatcher:
         assert call.credential is not None
         self._authenticator.require_current(call.credential)
         highest_sequence = owners = None
+        current_round = self._clock.get_current_round()
         if site_id is not None:
+            configuration = state.get_site_configuration(site_id)
+            current_round = replace(current_round, configuration=configuration)
             highest_sequence = max(state.open_round.get_site_receipts(site_id), default=None)
             owners = self._owners.format_owners(site_id)
-        current_round = self._clock.get_current_round()
         call.send_reply(messages.RoundReply(current_round, highest_sequence, owners))

@@ -24,6 +24,7 @@ from protoblend.routes.admin_rounds import RoundRoutes
 from protoblend.routes.admin_sites import InventoryRoutes
 from protoblend.routes.dashboard import DashboardRoutes, page_routes
 from protoblend.routes.health import HealthRoutes
+from protoblend.routes.joins import JoinRoutes
 from protoblend.routes.nodes import create_node_routes
 from protoblend.routes.openapi import encode_openapi_document
 from protoblend.routes.problems import create_problem_reporter
@@ -102,7 +103,8 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
         RoundRoutes(
             follower, clock, replication.archive, replication.reader, rounds.results, committer
         ),
-        SpaceRoutes(follower),
+        SpaceRoutes(follower, committer),
+        JoinRoutes(follower, node.access.issuer, replication.checkpointer),
         DashboardRoutes(follower, heartbeats, activity, fleet, views.tables),
     )
     api_server = await _create_server([*api_routes, *page_routes], [report_problems])

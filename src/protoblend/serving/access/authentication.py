@@ -205,7 +205,8 @@ class RateLimiter:
     is unused for one period is full, so only the last two periods are kept.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, caller_noun: str = "site") -> None:
+        self._caller_noun = caller_noun
         self._full_times: dict[str, float] = {}
         self._previous_full_times: dict[str, float] = {}
         self._period_end_time = 0.0
@@ -221,7 +222,8 @@ class RateLimiter:
         if excess_seconds > 0:
             raise ProblemError(
                 ErrorCode.RATE_LIMITED,
-                f"site {site_id} exceeds {SITE_REQUESTS_PER_SECOND:g} requests a second",
+                f"{self._caller_noun} {site_id} exceeds {SITE_REQUESTS_PER_SECOND:g} requests a "
+                "second",
                 retry_after_seconds=math.ceil(excess_seconds),
             )
         self._full_times[site_id] = full_time

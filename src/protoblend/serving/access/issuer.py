@@ -14,6 +14,7 @@ from protoblend.control.membership.upgrades import get_upgrade_reason
 from protoblend.control.state import commands, sealing
 from protoblend.control.state.commands import AuditRecord, Operator, TokenRecord
 from protoblend.control.state.machine import ClusterState
+from protoblend.control.state.registry import DEVICE_KEY_INDEX
 from protoblend.protocol import tokens
 from protoblend.protocol.admin import Cohort, OperatorRole, SiteChange
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
@@ -68,8 +69,10 @@ class Issuer:
                 if is_rotation or not state.has_token(site_id):
                     key, generation = keys[-1], state.get_next_generation(site_id)
                     records.append(_create_token_record(key, site_id, generation, create_token))
+                elif (site := state.sites[site_id]).key_index == DEVICE_KEY_INDEX:
+                    # Only the device has this token.
+                    continue
                 else:
-                    site = state.sites[site_id]
                     key, generation = keys[site.key_index], site.token_generation
                 site_tokens[site_id] = create_token(key, site_id, generation).decode()
             cohorts = {
@@ -95,7 +98,7 @@ class Issuer:
                 return replace(command, cohorts={}), _Issue(site_tokens, command.cohorts)
             return command, _Issue(site_tokens, {})
 
-        await self._initialize_operators(request.caller.token)
+        await self.initialize_operators(request.caller.token)
         issue = await self.committer.commit_change(request, prepare_change)
         if issue.remaining_cohorts:
             await self._commit_cohorts(request.caller, issue.remaining_cohorts)
@@ -166,7 +169,7 @@ class Issuer:
             return
         key, admin_token = self._secrets.site_key, self._secrets.admin_token
         if key is not None and admin_token is not None:
-            await self._initialize_operators(admin_token)
+            await self.initialize_operators(admin_token)
             await self._import_site_tokens(key)
         if self._follower.state.operators:
             await asyncio.to_thread(self._secrets.delete_secrets)
@@ -194,7 +197,7 @@ class Issuer:
         """`change` edits copies of the operators and of the site keys."""
         caller = request.caller
         # After a rotation the caller deletes level 1's secrets, so the import must be complete.
-        await self._initialize_operators(caller.token)
+        await self.initialize_operators(caller.token)
         await self._import_site_tokens(self._get_site_keys(caller)[0])
 
         def prepare_change(state: ClusterState) -> tuple[commands.ChangeOperators, None]:
@@ -207,7 +210,7 @@ class Issuer:
 
         await self.committer.commit_change(request, prepare_change)
 
-    async def _initialize_operators(self, admin_token: bytes) -> None:
+    async def initialize_operators(self, admin_token: bytes) -> None:
         """Create the first operator and the site keys, unless another node has."""
         state = self._follower.state
         if reason := get_upgrade_reason(state):

@@ -24,7 +24,7 @@ class Operation:
     # The type of the body for each successful status, or None if there is no body.
     responses: Mapping[int, object]
     # With "optional", anyone gets an answer, and an operator gets more.
-    token: Literal["site", "viewer", "admin", "any", "optional", "none"] = "admin"
+    token: Literal["site", "join", "viewer", "admin", "any", "optional", "none"] = "admin"
     # Whether an operator's token must be valid at the head of the commit log.
     needs_quorum: bool = True
     # Whether a majority suffices that confirms the closes and admin changes, but cannot write.

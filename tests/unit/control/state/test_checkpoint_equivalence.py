@@ -10,7 +10,9 @@ from protoblend.control.state import commands
 from protoblend.control.state.receipts import UploadOutcome
 from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol.admin import Cohort, Versions
+from protoblend.protocol.joins import JoinTokenSummary
 from protoblend.protocol.limits import MAX_UPLOADS_PER_SITE_AND_ROUND
+from protoblend.protocol.site_settings import SettingsChange, SiteGroup, SiteSettings
 from protoblend.protocol.spaces import SpaceDefinition
 from tests.unit.control.state.test_machine import create_address, create_close, create_commit
 from tests.unit.control.state.test_machine import create_state as create_newest_state
@@ -53,6 +55,30 @@ def create_receipts(generator, state):
     return commands.CommitReceipts(round=state.round, epoch=epoch, new=new, unchanged=unchanged)
 
 
+def create_fleet_command(generator, state, site_ids, name, audit):
+    verifier = generator.choice([b"a", b"b"]) * 16
+    settings = SiteSettings(mode="shadow")
+    token = JoinTokenSummary(
+        token_id=verifier.hex(),
+        max_use_count=2,
+        expires_at=1.0,
+        created_by="admin",
+        prefix="",
+        settings=settings,
+    )
+    record = commands.TokenRecord(name, state.get_next_generation(name), b"j")
+    change = SettingsChange(capacity=3, other_tags=((name, "v"),), unset=("mode",))
+    return generator.choice(
+        [
+            commands.AddJoinToken(verifier=verifier, token=token, audit=audit),
+            commands.RevokeJoinToken(token_id=verifier.hex(), audit=audit),
+            *[commands.JoinSite(join_verifier=verifier, token=record, audit=audit)] * 2,
+            commands.ConfigureSites(groups=[SiteGroup(site_ids, change)], audit=audit),
+            commands.ReplaceSpace(space=name, site_id=site_ids[0], audit=audit),
+        ]
+    )
+
+
 def create_command(generator, state):
     if generator.random() < 0.65:
         return create_receipts(generator, state)
@@ -69,6 +95,8 @@ def create_command(generator, state):
     definition = SpaceDefinition(name, "encoder", "v")
     action = choose(["revoke", "exclude", "include"])
     level = min(state.feature_level + generator.randrange(2), commands.FEATURE_LEVEL)
+    if state.feature_level >= commands.FEATURE_LEVEL_0_4_0 and generator.random() < 0.3:
+        return create_fleet_command(generator, state, site_ids, name, audit)
     return choose(
         [
             *[issue] * 4,
