@@ -29,7 +29,9 @@ def test_tokens_are_enrolled_rotated_and_revoked(cluster, tmp_path):
         return call_node(cluster, token, "GET", "/v1/rounds/current")[0] == 200
 
     (tmp_path / "sites.csv").write_text("\ufeffroom;Site ID\r\nshop;shop-1\r\nshop;shop-2\r\n")
-    tokens = run_cli_json("sites", "enroll", "--file", tmp_path / "sites.csv")
+    tokens = run_cli_json(
+        "sites", "enroll", "--file", tmp_path / "sites.csv", "--ignore-column", "room"
+    )
     assert list(tokens) == ["shop-1", "shop-2"]
     output = run_cli("sites", "enroll", "shop-1").stdout
     assert output == f"site_id,token\nshop-1,{tokens['shop-1']}\n"

@@ -18,6 +18,7 @@ SITE_OPERATIONS = {"put_upload", "get_receipt", "get_blend", "define_space"}
 VIEWER_OPERATIONS = {
     *("get_status", "get_settings", "get_versions", "list_sites", "get_explanation"),
     *("get_revision", "list_definitions", "list_join_tokens"),
+    *("list_site_health", "list_viewed_site_health"),
     *("list_rounds", "get_overview", "get_fleet", "list_category_sites", "get_report"),
 }
 OPERATORS = {"viewer", "admin"}

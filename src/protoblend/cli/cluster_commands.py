@@ -18,6 +18,7 @@ from protoblend.cli import (
     settings,
     simulate,
     sites,
+    spaces,
     status,
 )
 
@@ -29,6 +30,7 @@ def add_cluster_commands(app: typer.Typer) -> None:
     app.command("status")(status.show_status)
     app.command("report")(report.show_report)
     app.add_typer(sites.app, name="sites")
+    app.add_typer(spaces.app, name="spaces")
     app.add_typer(rounds.app, name="rounds")
     app.command("explain")(explain.explain_site)
     app.add_typer(settings.app, name="settings")

@@ -1,6 +1,7 @@
 """Options and helpers that several commands share."""
 
 import functools
+import re
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
@@ -9,6 +10,9 @@ import typer
 
 if TYPE_CHECKING:
     from protoblend.admin.client.api import AdminClient
+    from protoblend.admin.client.fleet import FleetClient
+
+_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 7 * 86400}
 
 _Result = TypeVar("_Result")
 
@@ -75,3 +79,26 @@ def call_cluster(
             return await operation(client)
 
     return asyncio.run(run_operation())
+
+
+def call_fleet(
+    directory: Path, subject: str, operation: "Callable[[FleetClient], Awaitable[_Result]]"
+) -> _Result:
+    """Like `call_cluster`, for a `subject` that needs feature level 5."""
+    from protoblend.admin.client.fleet import create_fleet_client
+
+    async def run_operation(client: "AdminClient") -> _Result:
+        return await operation(await create_fleet_client(client, subject))
+
+    return call_cluster(directory, run_operation)
+
+
+def parse_duration(option_name: str, text: str) -> int:
+    match = re.fullmatch(r"([0-9]{1,6}(?:\.[0-9]+)?) ?([smhdw])", text.strip().lower())
+    seconds = round(float(match[1]) * _UNIT_SECONDS[match[2]]) if match else 0
+    if seconds < 1:
+        raise typer.BadParameter(
+            f"{text[:40]!r} must be a positive number with the unit s, m, h, d or w, such as 7d",
+            param_hint=option_name,
+        )
+    return seconds

@@ -21,8 +21,9 @@ def print_json(value: object) -> None:
 
     import msgspec
 
-    # The standard library escapes every non-ASCII character, including C1 control codes.
-    print(json.dumps(msgspec.to_builtins(value), indent=2))
+    # The standard library escapes every non-ASCII character, including C1 control codes. It
+    # indents in Python, which takes ten times as long.
+    print(msgspec.json.format(json.dumps(msgspec.to_builtins(value))))
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

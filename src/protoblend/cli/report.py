@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from protoblend.cli.options import ClusterOption, JsonOption, call_cluster
+from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, parse_duration
 from protoblend.cli.output import (
     escape_text,
     format_count,
@@ -19,7 +19,6 @@ from protoblend.cli.output import (
 if TYPE_CHECKING:
     from protoblend.protocol.reports import FleetReport, GroupOutcome
 
-_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 7 * 86400}
 _LISTED_SITE_COUNT = 10
 _VERDICTS = {
     "helping": "helps",
@@ -61,7 +60,7 @@ def show_report(
         raise typer.BadParameter("pass --json or --csv, not both")
     if only_visits and by_labels:
         raise typer.BadParameter("pass --visits or --by-labels, not both")
-    since_seconds = _parse_duration(since)
+    since_seconds = parse_duration("--since", since)
     report = call_cluster(cluster, lambda client: client.get_report(since_seconds))
     if by_labels:
         _print_label_groups(report, as_json, as_csv)
@@ -76,17 +75,6 @@ def show_report(
         print_line()
         _print_unreliable_sites(report)
         _print_visits(report, _LISTED_SITE_COUNT)
-
-
-def _parse_duration(text: str) -> int:
-    match = re.fullmatch(r"([0-9]{1,6}(?:\.[0-9]+)?) ?([smhdw])", text.strip().lower())
-    seconds = round(float(match[1]) * _UNIT_SECONDS[match[2]]) if match else 0
-    if seconds < 1:
-        raise typer.BadParameter(
-            f"{text[:40]!r} must be a positive number with the unit s, m, h, d or w, such as 7d",
-            param_hint="--since",
-        )
-    return seconds
 
 
 def _print_outcomes(report: "FleetReport") -> None:

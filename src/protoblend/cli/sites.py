@@ -7,7 +7,9 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from protoblend.admin.errors import AdminError
-from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, create_group
+from protoblend.cli import site_settings
+from protoblend.cli.column_options import IgnoredColumnsOption
+from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, call_fleet, create_group
 from protoblend.cli.output import (
     format_count,
     format_time,
@@ -15,14 +17,18 @@ from protoblend.cli.output import (
     print_line,
     print_table,
 )
+from protoblend.cli.site_settings import SitesArgument
 
 if TYPE_CHECKING:
     from protoblend.admin.client.api import AdminClient
-    from protoblend.protocol.admin import Cohort, SiteAction
+    from protoblend.admin.client.fleet import FleetClient
+    from protoblend.protocol.admin import SiteAction
+    from protoblend.protocol.site_health import SiteHealth
 
-app = create_group("Enroll sites and manage their tokens.")
+app = create_group("Enroll sites and manage their tokens and settings.")
+app.command("configure")(site_settings.configure_sites)
+app.add_typer(site_settings.join_token_app, name="join-token")
 
-SitesArgument = Annotated[list[str] | None, typer.Argument(metavar="[SITE_ID]...")]
 FileOption = Annotated[
     Path | None, typer.Option(metavar="SITES.csv", help="A CSV file with a site_id column.")
 ]
@@ -49,12 +55,18 @@ def list_sites(
     shown_to: Annotated[
         str | None, typer.Option(metavar="OPERATOR", help="That operator may have its token.")
     ] = None,
+    health: Annotated[
+        bool, typer.Option("--health", help="Show what each site's latest closed round reports.")
+    ] = False,
+    pending: Annotated[
+        bool | None, typer.Option(help="It has not reported its settings. Implies --health.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """List the enrolled sites that match every given filter."""
-    from protoblend.protocol.admin import SiteFilter
+    from protoblend.protocol.site_health import HealthFilter
 
-    site_filter = SiteFilter(
+    site_filter = HealthFilter(
         prefix=prefix,
         room_type=room_type,
         hardware=hardware,
@@ -62,7 +74,15 @@ def list_sites(
         excluded=excluded,
         silent=silent,
         shown_to=shown_to,
+        pending=pending,
     )
+
+    async def list_health(client: "FleetClient") -> "list[SiteHealth]":
+        return [site async for page in client.iterate_health(site_filter) for site in page]
+
+    if health or pending is not None:
+        (print_json if as_json else _print_health)(call_fleet(cluster, "--health", list_health))
+        return
     sites = call_cluster(cluster, lambda client: client.list_sites(site_filter))
     if as_json:
         print_json(sites)
@@ -79,25 +99,64 @@ def list_sites(
     )
 
 
+def _print_health(sites: "list[SiteHealth]") -> None:
+    import functools
+
+    format_settings = functools.cache(site_settings.format_settings)
+    print_table(
+        [
+            *("SITE_ID", "ROOM_TYPE", "HARDWARE", "STATUS", "ERROR", "GAIN", "MODE", "LABELS"),
+            *("VERSION", "LATEST_ROUND", "PENDING_SETTINGS"),
+        ],
+        (
+            [
+                *(site.site_id, site.room_type or None, site.hardware or None),
+                "revoked" if site.revoked else site.status,
+                *(None if value is None else f"{value:.2f}" for value in (site.error, site.gain)),
+                *(site.mode, site.label_count, site.version, site.latest_round),
+                format_settings(site.settings) or "unset" if site.has_pending_settings else None,
+            ]
+            for site in sites
+        ),
+    )
+
+
 @app.command("enroll")
 def enroll_sites(
     cluster: ClusterOption,
     site_ids: SitesArgument = None,
     file: FileOption = None,
+    ignored_columns: IgnoredColumnsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Enroll sites and print their tokens. An enrolled site keeps its token.
 
-    The file's room_type and hardware columns are kept in the inventory.
+    The file's room_type, hardware, mode and capacity columns become the sites' settings.
     """
-    sites = _collect_sites(site_ids, file, keeps_tags=True)
+    import contextlib
+
+    from protoblend.admin.client.fleet import FleetClient, create_fleet_client
+    from protoblend.admin.provisioning.site_list import collect_sites
+    from protoblend.protocol.admin import Cohort
+    from protoblend.protocol.errors import ProblemError
+
+    sites = collect_sites(site_ids, file, ignored_columns or [])
+    cohorts = {
+        site_id: Cohort(row.room_type, row.hardware)
+        for site_id, row in sites.items()
+        if row.room_type or row.hardware
+    }
+    changes = {site_id: row for site_id, row in sites.items() if row.mode or row.capacity}
 
     async def enroll(client: "AdminClient") -> dict[str, str]:
-        cohorts = {
-            site_id: tags for site_id, tags in sites.items() if tags.room_type or tags.hardware
-        }
+        fleet = FleetClient(client)
+        if changes:
+            await create_fleet_client(client, "a mode or capacity column")
+        # A node of 0.3.1 cannot list the room types.
+        with contextlib.suppress(ProblemError):
+            await site_settings.warn_about_room_types(fleet, cohorts.values())
         tokens = await client.change_sites(sites, "enroll", cohorts)
-        await client.save_registry()
+        await (fleet.configure_sites(changes) if changes else client.save_registry())
         return tokens
 
     _print_tokens(call_cluster(cluster, enroll), as_json)
@@ -113,7 +172,7 @@ def delete_sites(
     """Delete sites from the inventory. Their tokens stop working, and no later blend uses them."""
     import msgspec
 
-    all_ids = list(_collect_sites(site_ids, file))
+    all_ids = _list_site_ids(site_ids, file)
     deletion = call_cluster(cluster, lambda client: client.delete_sites(all_ids))
     if as_json:
         print_json({"deleted": all_ids, **msgspec.structs.asdict(deletion)})
@@ -148,19 +207,13 @@ def rotate_tokens(
     as_json: JsonOption = False,
 ) -> None:
     """Print new tokens for sites, and withdraw their old tokens and uploads."""
-    from protoblend.control.state.commands import FEATURE_LEVEL_0_4_0
+    from protoblend.admin.client.fleet import create_fleet_client
     from protoblend.protocol.admin import SiteFilter
 
     if keep_uploads:
-        # A node of 0.3.1 would refuse an unknown field, without the cause.
-        level = call_cluster(cluster, lambda client: client.get_versions()).current.feature_level
-        if level < FEATURE_LEVEL_0_4_0:
-            raise AdminError(
-                f"--keep-uploads needs feature level {FEATURE_LEVEL_0_4_0}, but the cluster has "
-                f"level {level}; upgrade every node to 0.4.0 first"
-            )
+        call_cluster(cluster, lambda client: create_fleet_client(client, "--keep-uploads"))
     if shown_to is None:
-        all_ids = list(_collect_sites(site_ids, file))
+        all_ids = _list_site_ids(site_ids, file)
     elif site_ids or file:
         raise AdminError("--shown-to selects the sites, so it takes no SITE_ID or --file")
     else:
@@ -189,7 +242,7 @@ def _register_action(action: "SiteAction", help_text: str, participle: str) -> N
         file: FileOption = None,
         as_json: JsonOption = False,
     ) -> None:
-        all_ids = list(_collect_sites(site_ids, file))
+        all_ids = _list_site_ids(site_ids, file)
         call_cluster(cluster, lambda client: client.change_sites(all_ids, action))
         if as_json:
             print_json({participle: all_ids})
@@ -197,18 +250,10 @@ def _register_action(action: "SiteAction", help_text: str, participle: str) -> N
             print_line(f"{participle.capitalize()} {format_count(len(all_ids), 'site')}.")
 
 
-def _collect_sites(
-    site_ids: list[str] | None, file: Path | None, *, keeps_tags: bool = False
-) -> "dict[str, Cohort]":
-    from protoblend.admin.provisioning.site_list import read_sites
-    from protoblend.protocol.admin import Cohort
+def _list_site_ids(site_ids: list[str] | None, file: Path | None) -> list[str]:
+    from protoblend.admin.provisioning.site_list import collect_sites
 
-    sites = dict.fromkeys(site_ids or [], Cohort()) | (
-        read_sites(file, keeps_tags=keeps_tags) if file else {}
-    )
-    if not sites:
-        raise AdminError("no site was given; pass SITE_ID arguments or --file SITES.csv")
-    return sites
+    return list(collect_sites(site_ids, file))
 
 
 def _print_tokens(tokens: dict[str, str], as_json: bool) -> None:

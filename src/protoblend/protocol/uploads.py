@@ -31,6 +31,8 @@ MODE_TAG = STATUS_TAG_PREFIX + "mode"
 GAIN_TAG = STATUS_TAG_PREFIX + "gain"
 # Held-out MAE with the counter in use, as a decimal number.
 ERROR_TAG = STATUS_TAG_PREFIX + "error"
+# The release of the SDK, and the digest of its settings. See site_health.py.
+AGENT_TAG = STATUS_TAG_PREFIX + "agent"
 # See scores.py.
 SCORES_TAG = STATUS_TAG_PREFIX + "scores"
 # "ok", or why the site's counts are unreliable, such as "uncalibrated", "moved" or "stuck".

@@ -10,6 +10,7 @@ from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.admin import SiteDeletion, SiteFilter, SiteSummary
 from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, ROUNDS_PER_DELTA_BASE
 from protoblend.reporting.site_tags import is_same_tag
+from protoblend.runtime.tasks import iterate_batches
 
 # The sites to handle between two iterations of the event loop: about 3 ms of work.
 _SITES_PER_STEP = 2000
@@ -32,7 +33,7 @@ async def iterate_sites(
     state: ClusterState, site_filter: SiteFilter
 ) -> AsyncIterator[list[SiteSummary]]:
     """Yield the matching sites by identifier. One sort of a million would block the loop."""
-    is_match = _create_predicate(state, site_filter)
+    is_match = create_predicate(state, site_filter)
     site_ids = list(state.sites)
     sorted_runs = []
     for start in range(0, len(site_ids), _SITES_PER_STEP):
@@ -46,7 +47,18 @@ async def iterate_sites(
         await asyncio.sleep(0)
 
 
-def _create_predicate(state: ClusterState, expected: SiteFilter) -> Callable[[str], bool]:
+async def list_room_types(state: ClusterState) -> list[str]:
+    """Return those of the sites' settings, and those of the cohorts in the newest report."""
+    indexes: set[int] = set()
+    async for sites in iterate_batches(list(state.sites.values()), 20 * _SITES_PER_STEP):
+        indexes.update(site.cohort_index for site in sites)
+    names = {key[0] for period in state.outcomes.rounds[-1:] for key, _ in period.cohorts if key}
+    return sorted(names.union(state.cohorts[index].room_type for index in indexes) - {""})
+
+
+def create_predicate(
+    state: ClusterState, expected: SiteFilter, *, compares_cohorts: bool = True
+) -> Callable[[str], bool]:
     @functools.cache
     def is_cohort_match(index: int) -> bool:
         cohort = state.cohorts[index]
@@ -58,7 +70,7 @@ def _create_predicate(state: ClusterState, expected: SiteFilter) -> Callable[[st
         return (
             site is not None
             and site_id.startswith(expected.prefix)
-            and is_cohort_match(site.cohort_index)
+            and (not compares_cohorts or is_cohort_match(site.cohort_index))
             and expected.revoked in (None, site.revoked)
             and expected.excluded in (None, site_id in state.excluded_sites)
             and (expected.shown_to is None or state.needs_rotation(site_id, expected.shown_to))

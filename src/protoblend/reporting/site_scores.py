@@ -1,4 +1,4 @@
-"""Reduces an upload to what the gain estimate and the list of sites to label need of it."""
+"""Reduces an upload to what the gain estimate and the lists of sites need of it."""
 
 import enum
 import math
@@ -7,9 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.blends import PEERS_ONLY_TAG
-from protoblend.protocol.limits import MAX_OPEN_REQUEST_COUNT
+from protoblend.protocol.limits import MAX_OPEN_REQUEST_COUNT, MAX_SAMPLE_COUNT
 from protoblend.protocol.scores import NO_BLEND, SCORED_LEVELS, compute_label_level, parse_scores
-from protoblend.protocol.uploads import MODE_TAG, REQUESTS_TAG, SCORES_TAG, Upload
+from protoblend.protocol.site_health import parse_agent_tag
+from protoblend.protocol.uploads import AGENT_TAG, MODE_TAG, REQUESTS_TAG, SCORES_TAG, Upload
 
 _SHAPE = (len(SCORED_LEVELS),)
 # `errors` and `gains` are NaN unless the site has scored itself. See protocol/scores.py.
@@ -21,6 +22,9 @@ SCORES = np.dtype(
         ("errors", "<f2", _SHAPE),
         ("gains", "<f2", _SHAPE),
         ("open_request_count", "u1"),
+        ("label_count", "<u4"),
+        ("version", "S12"),
+        ("settings_digest", "<u4"),
     ]
 )
 _REQUEST_COUNTS = {str(count): count for count in range(MAX_OPEN_REQUEST_COUNT + 1)}
@@ -28,7 +32,7 @@ _NO_VALUES = (math.nan,) * len(SCORED_LEVELS)
 # Up to release 0.3.1, a site with fewer samples and classes tested itself on adjacent rows.
 _MIN_RELEASED_SAMPLE_COUNT, _MIN_RELEASED_CLASS_COUNT = 100, 6
 
-ScoresRecord = tuple[int, int, bool, tuple[float, ...], tuple[float, ...], int]
+ScoresRecord = tuple[int, int, bool, tuple[float, ...], tuple[float, ...], int, int, bytes, int]
 
 
 class GainSource(enum.IntEnum):
@@ -62,7 +66,9 @@ def read_scores(upload: Upload, has_gain: bool) -> ScoresRecord:
     level, errors, gains = scores or (compute_label_level(upload.classes), (), ())
     request_count = _REQUEST_COUNTS.get(upload.tags.get(REQUESTS_TAG, ""), 0)
     errors, gains = errors or _NO_VALUES, gains or _NO_VALUES
-    return source, level, _is_site_model(upload), errors, gains, request_count
+    label_count = min(sum(upload.sample_counts), MAX_SAMPLE_COUNT)
+    health = request_count, label_count, *parse_agent_tag(upload.tags.get(AGENT_TAG, ""))
+    return source, level, _is_site_model(upload), errors, gains, *health
 
 
 def has_adjacent_test_rows(upload: Upload) -> bool:

@@ -1,4 +1,4 @@
-"""Reduces uploads to the 43 bytes that the report and the dashboard need of each.
+"""Reduces uploads to the 64 bytes that the report and the dashboard need of each.
 
 A node holds the uploads of its own shards in memory, so the nodes share a large request.
 """

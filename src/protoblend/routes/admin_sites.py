@@ -1,7 +1,6 @@
 """Admin routes for sites."""
 
 import zlib
-from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -37,8 +36,6 @@ from protoblend.routes import context
 from protoblend.serving.access.issuer import Issuer
 from protoblend.serving.http.operations import CLOSED_ROUND_ERRORS, Operation
 
-_Query = TypeVar("_Query")
-
 _MAX_UNCOMPRESSED_DETAIL_LENGTH = 256
 
 
@@ -69,9 +66,14 @@ class InventoryRoutes:
         errors=(ErrorCode.INVALID_PARAMETER,),
     )
     async def list_sites(self, request: web.Request) -> web.StreamResponse:
-        site_filter = _parse_query(request, SiteFilter)
+        site_filter = context.parse_query(request, SiteFilter)
         batches = inventory.iterate_sites(await self._follower.synchronize(), site_filter)
         return await context.send_list(request, batches)
+
+    @Operation("GET /v1/admin/room-types", "List the room types that sites have", {200: list[str]})
+    async def list_room_types(self, request: web.Request) -> web.Response:
+        names = await inventory.list_room_types(self._follower.state)
+        return context.create_response(request, names)
 
     @Operation(
         "POST /v1/admin/sites",
@@ -153,7 +155,7 @@ class InventoryRoutes:
     async def delete_sites(self, request: web.Request) -> web.Response:
         site_ids = (await context.read_message(request, SiteSelection)).site_ids
         audit = _create_audit_entry(request, "delete", _join_site_ids(site_ids))
-        allows_unknown = _parse_query(request, _DeletionQuery).allow_unknown
+        allows_unknown = context.parse_query(request, _DeletionQuery).allow_unknown
 
         def prepare_change(state: ClusterState) -> tuple[DeleteSites, tuple[int, int]]:
             deleted_ids = [item for item in site_ids if item in state.sites or not allows_unknown]
@@ -205,13 +207,6 @@ def _create_audit_entry(request: web.Request, action: str, detail: str) -> Audit
         data = zlib.compress(entry.detail.encode(), level=1)
         return msgspec.structs.replace(entry, detail="", compressed_detail=data)
     return entry
-
-
-def _parse_query(request: web.Request, query_type: type[_Query]) -> _Query:
-    try:
-        return msgspec.convert(dict(request.query), query_type, strict=False)
-    except msgspec.ValidationError as error:
-        raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
 
 
 def _parse_rotated_for(request: web.Request) -> str | None:

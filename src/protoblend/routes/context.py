@@ -85,6 +85,13 @@ async def read_message(request: web.Request, message_type: type[_Message]) -> _M
         raise ProblemError(ErrorCode.MALFORMED_BODY, f"request body: {error}") from None
 
 
+def parse_query(request: web.Request, query_type: type[_Message]) -> _Message:
+    try:
+        return msgspec.convert(dict(request.query), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
+
+
 def create_response(
     request: web.Request, message: object, status: int = 200, headers: Mapping[str, str] = {}
 ) -> web.Response:

@@ -31,6 +31,7 @@ from protoblend.routes.schemas import (
     create_schemas,
     select_message_type,
 )
+from protoblend.routes.site_health import SiteHealthRoutes
 from protoblend.routes.spaces import SpaceRoutes
 from protoblend.serving.http.operations import Operation, collect_operations
 from protoblend.serving.http.site_operations import SITE_OPERATIONS
@@ -38,6 +39,7 @@ from protoblend.serving.http.site_operations import SITE_OPERATIONS
 OPERATIONS = SITE_OPERATIONS | collect_operations(
     SpaceRoutes,
     JoinRoutes,
+    SiteHealthRoutes,
     HealthRoutes,
     ClusterRoutes,
     BackupRoutes,

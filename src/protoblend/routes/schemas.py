@@ -11,6 +11,7 @@ from protoblend.protocol.blends import Blend
 from protoblend.protocol.identifiers import IDENTIFIER_PATTERN
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS
+from protoblend.protocol.site_health import MAX_HEALTH_PAGE_SIZE
 from protoblend.protocol.uploads import JsonUpload, MsgpackUpload
 from protoblend.reporting.dashboard.messages import (
     DEFAULT_PAGE_SIZE,
@@ -65,6 +66,12 @@ PARAMETERS: dict[str, tuple[object, str]] = {
     "excluded": (bool, "Whether the site is nobody's peer."),
     "silent": (bool, "Whether the site is in neither the open nor the newest closed round."),
     "shown_to": (str, "An operator who was shown the site's valid token, or can derive it."),
+    "pending": (bool, "Whether the site's latest upload does not show its settings."),
+    "start": (str, "The `next_start` of the previous page."),
+    "page_size": (
+        Annotated[int, Meta(ge=1, le=limits.MAX_INTEGER)],
+        f"Sites to return, capped at {MAX_HEALTH_PAGE_SIZE}. Default: {DEFAULT_PAGE_SIZE}.",
+    ),
     "change_id": (_Identifier, "Random. Requests that share it take effect at most once."),
     "revision": (
         _Integer,

@@ -91,7 +91,7 @@ def check_encoder(content):
 def check_site_list(content):
     try:
         with open_memory_file(content) as path:
-            sites = read_sites(path)
+            sites = read_sites(path, ["room", "note"] if len(content) % 2 else None)
     except AdminError:
         return False
     assert all(site_id.isascii() and site_id.isprintable() for site_id in sites)

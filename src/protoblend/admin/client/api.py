@@ -129,7 +129,7 @@ class AdminClient:
     ) -> RoundSettings:
         """Change some fields of `RoundSettings` from the next round on."""
         message = {**(changes or {}), **more_changes}
-        body = await self._send_change("PATCH", "/v1/admin/settings", message)
+        body = await self.send_change("PATCH", "/v1/admin/settings", message)
         return msgspec.json.decode(body, type=RoundSettings)
 
     async def edit_settings(
@@ -139,7 +139,7 @@ class AdminClient:
 
         async def send_changes(conditions: dict[str, object]) -> bytes:
             changes = create_changes(await self.get_settings())
-            path = _add_query("/v1/admin/settings", **conditions)
+            path = add_query("/v1/admin/settings", **conditions)
             return await self._transport.request("PATCH", path, changes)
 
         return msgspec.json.decode(await self._retry_conflicts(send_changes), type=RoundSettings)
@@ -149,7 +149,7 @@ class AdminClient:
         return msgspec.json.decode(body, type=ClusterVersions)
 
     async def list_sites(self, site_filter: SiteFilter | None = None) -> list[SiteSummary]:
-        path = _add_query("/v1/admin/sites", **msgspec.to_builtins(site_filter or SiteFilter()))
+        path = add_query("/v1/admin/sites", **msgspec.to_builtins(site_filter or SiteFilter()))
         body = await self._transport.request("GET", path, timeout_seconds=_COMPUTE_TIMEOUT_SECONDS)
         return msgspec.json.decode(body, type=list[SiteSummary])
 
@@ -174,7 +174,7 @@ class AdminClient:
             if len(msgspec.json.encode(message)) > MAX_BODY_SIZE_BYTES:
                 middle = len(batch) // 2
                 return await change_batch(batch[:middle]) | await change_batch(batch[middle:])
-            body = await self._send_change(
+            body = await self.send_change(
                 "POST",
                 "/v1/admin/sites",
                 message,
@@ -186,22 +186,23 @@ class AdminClient:
         all_ids = _validate_site_ids(site_ids)
         # A node checks only its own batch.
         if action != "enroll" and len(all_ids) > MAX_SITES_PER_ADMIN_REQUEST:
-            _refuse_unknown_sites(await self._list_unknown_sites(all_ids))
-        batch_tokens = await _change_batches(all_ids, change_batch)
+            await self.require_sites(all_ids)
+        batch_tokens = await change_batches(all_ids, change_batch)
         if action in ("revoke", "rotate", "exclude"):
             await self.save_registry()
         tokens = dict(item for batch in batch_tokens for item in batch.items())
         expects_tokens = action in ("enroll", "rotate") and rotated_for is None
         if expects_tokens and (omitted := [i for i in all_ids if i not in tokens]):
             logger.warning(
-                "No token for %s: another operator has revoked, rotated or deleted each meanwhile.",
+                "No token for %s: each has joined with a token that only its device has, or "
+                "another operator has revoked, rotated or deleted it meanwhile.",
                 ", ".join(omitted),
             )
         return tokens
 
     async def finish_rotation(self, rotated_for: str) -> None:
         """Call this once the tokens that were issued with `rotated_for` are saved."""
-        path = _add_query("/v1/admin/site-rotations", rotated_for=rotated_for)
+        path = add_query("/v1/admin/site-rotations", rotated_for=rotated_for)
         await self._transport.request("DELETE", path)
 
     async def delete_sites(self, site_ids: Iterable[str]) -> SiteDeletion:
@@ -211,7 +212,7 @@ class AdminClient:
         """
 
         async def delete_batch(batch: list[str]) -> SiteDeletion:
-            body = await self._send_change(
+            body = await self.send_change(
                 "POST",
                 "/v1/admin/site-deletions",
                 SiteSelection(batch),
@@ -226,7 +227,7 @@ class AdminClient:
             details = (entry.detail for entry in entries if entry.action == "sites delete")
             deleted_ids = {site_id for detail in details for site_id in detail.split(", ")}
             _refuse_unknown_sites([item for item in unknown_ids if item not in deleted_ids])
-        deletions = await _change_batches(all_ids, delete_batch)
+        deletions = await change_batches(all_ids, delete_batch)
         await self.save_registry()
         return max(deletions, key=lambda item: item.receipts_expire_at or 0, default=SiteDeletion())
 
@@ -237,7 +238,7 @@ class AdminClient:
     async def add_operator(self, name: str, role: OperatorRole) -> str:
         """Add an operator, and return its token."""
         token = create_operator_token()
-        await self._send_change("POST", "/v1/admin/operators", NewOperator(name, role, token))
+        await self.send_change("POST", "/v1/admin/operators", NewOperator(name, role, token))
         await self.save_registry()
         return token
 
@@ -245,17 +246,17 @@ class AdminClient:
         validate_identifier("name", name)
 
         async def send_removal(conditions: dict[str, object]) -> bytes:
-            path = _add_query(f"/v1/admin/operators/{name}", **conditions)
+            path = add_query(f"/v1/admin/operators/{name}", **conditions)
             return await self._transport.request("DELETE", path, is_idempotent=False)
 
         await self._retry_conflicts(send_removal)
         await self.save_registry()
 
     async def set_admin_token(self, token: str) -> None:
-        await self._send_change("PUT", "/v1/admin/secrets/admin", OperatorToken(token))
+        await self.send_change("PUT", "/v1/admin/secrets/admin", OperatorToken(token))
 
     async def rotate_site_key(self) -> None:
-        await self._send_change("POST", "/v1/admin/secrets/sites")
+        await self.send_change("POST", "/v1/admin/secrets/sites")
         await self.save_registry()
 
     async def get_node_key_state(self, node: Target) -> NodeKeyState:
@@ -268,7 +269,7 @@ class AdminClient:
 
     async def set_node_keys(self, node: NodeAddress, keys: NodeKeys) -> None:
         """Refused if the node's key is not the one in `expected_key_ids`."""
-        path = _add_query(
+        path = add_query(
             "/v1/admin/secrets/node",
             key_id=self.expected_key_ids.get(node.name),
             removed_names=" ".join(self.removed_names),
@@ -278,7 +279,7 @@ class AdminClient:
 
     async def reserve_start_time(self, reservation: KeyReservation) -> None:
         """Record the start time of a rotation's certificates. Refused unless it is the highest."""
-        await self._send_change("PUT", "/v1/admin/secrets/epoch", reservation)
+        await self.send_change("PUT", "/v1/admin/secrets/epoch", reservation)
 
     async def change_certificates(self, node: NodeAddress, change: CertificateChange) -> None:
         """Return once every front end of `node` serves the new certificate."""
@@ -397,7 +398,16 @@ class AdminClient:
         other_nodes = [node for node in self.cluster.aggregators if node.name != name]
         await self._transport.request("DELETE", f"/v1/admin/nodes/{name}", nodes=other_nodes)
 
-    async def _send_change(
+    async def read_message(
+        self, path: str, message_type: type[_Item], timeout_seconds: float = 20.0
+    ) -> _Item:
+        body = await self._transport.request("GET", path, timeout_seconds=timeout_seconds)
+        return msgspec.json.decode(body, type=message_type)
+
+    async def require_sites(self, site_ids: list[str]) -> None:
+        _refuse_unknown_sites(await self._list_unknown_sites(site_ids))
+
+    async def send_change(
         self,
         method: str,
         path: str,
@@ -411,7 +421,7 @@ class AdminClient:
         async def send_request(conditions: dict[str, object]) -> bytes:
             return await self._transport.request(
                 method,
-                _add_query(path, **conditions, **query),
+                add_query(path, **conditions, **query),
                 message,
                 is_idempotent=is_idempotent or bool(conditions),
             )
@@ -463,7 +473,7 @@ def _suppress_problem(code: ErrorCode) -> Iterator[None]:
             raise
 
 
-async def _change_batches(
+async def change_batches(
     site_ids: list[str], change_batch: Callable[[list[str]], Awaitable[_Item]]
 ) -> list[_Item]:
     results: list[_Item] = []
@@ -481,7 +491,7 @@ async def _change_batches(
     return results
 
 
-def _add_query(path: str, **query: object) -> str:
+def add_query(path: str, **query: object) -> str:
     text = urlencode({name: value for name, value in query.items() if value is not None})
     return f"{path}?{text}" if text else path
 

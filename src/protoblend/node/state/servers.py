@@ -29,6 +29,7 @@ from protoblend.routes.nodes import create_node_routes
 from protoblend.routes.openapi import encode_openapi_document
 from protoblend.routes.problems import create_problem_reporter
 from protoblend.routes.router import Router
+from protoblend.routes.site_health import SiteHealthRoutes
 from protoblend.routes.spaces import SpaceRoutes
 from protoblend.serving.access.node_keys import create_caller_check
 from protoblend.serving.http.listener import bind_socket, choose_listen_host, serve_protocol
@@ -103,6 +104,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
         RoundRoutes(
             follower, clock, replication.archive, replication.reader, rounds.results, committer
         ),
+        SiteHealthRoutes(follower, views.tables, fleet),
         SpaceRoutes(follower, committer),
         JoinRoutes(follower, node.access.issuer, replication.checkpointer),
         DashboardRoutes(follower, heartbeats, activity, fleet, views.tables),

@@ -22,6 +22,7 @@ from protoblend.reporting.dashboard.messages import (
 )
 from protoblend.reporting.dashboard.site_lists import SiteLists, merge_measures
 from protoblend.reporting.live_nodes import LiveNodes
+from protoblend.reporting.site_table import SiteTable
 from protoblend.reporting.table_loader import TableLoader
 from protoblend.rounds.results import RoundResults
 from protoblend.runtime.tasks import spawn_task
@@ -86,6 +87,10 @@ class Fleet:
         if self._view is None:
             return SitePage(None, 0, [], {}, 0)
         return await self._view.lists.get_page(state, category, slice(offset, offset + limit))
+
+    async def read_table(self) -> SiteTable | None:
+        await self._refresh_view()
+        return None if self._view is None else self._view.lists.table
 
     async def _refresh_view(self) -> ClusterState:
         """Start a build if the view is out of date, wait briefly for it, and return the state."""

@@ -41,7 +41,7 @@ class SiteLists:
         blend_class_counts = measures[:, 0]
         self.site_count = int(is_present.sum())
         self.unexamined_site_count = int((is_present & np.isnan(blend_class_counts)).sum())
-        self._table = table
+        self.table = table
         spaces = table.number_profiles(lambda profile: (profile.space, profile.dimension))
         self._suspects = SuspectSites(measures, spaces)
         absent_rows = np.flatnonzero(sites.has_token & ~is_present)
@@ -66,9 +66,9 @@ class SiteLists:
         # The next table may wait for measurements that have a low priority.
         if self._registry_version != state.registry_version:
             self._registry_version = state.registry_version
-            rows = self._table.find_rows(state.excluded_sites)
+            rows = self.table.find_rows(state.excluded_sites)
             self._rows["excluded"] = np.sort(rows[rows >= 0])
-        table, rows = self._table, self._rows[category]
+        table, rows = self.table, self._rows[category]
         return SitePage(
             round=table.round or None,
             total_count=len(rows),
@@ -93,7 +93,7 @@ class SiteLists:
         has_returned = np.zeros(len(rows), bool)
         for start in range(0, len(rows), _SITES_PER_STEP):
             step = slice(start, start + _SITES_PER_STEP)
-            site_ids = self._table.sites.site_ids[rows[step]].tolist()
+            site_ids = self.table.sites.site_ids[rows[step]].tolist()
             has_returned[step] = [site_id.decode() in open_site_ids for site_id in site_ids]
             await asyncio.sleep(0)
         self._rows["silent"], self._open_round_version = rows[~has_returned], version
@@ -102,11 +102,11 @@ class SiteLists:
             self._next_update_time = start_time + elapsed_seconds / _SILENT_DUTY_CYCLE
 
     def _find_mode(self, mode: str) -> Rows:
-        has_mode = self._table.select_sites(lambda profile: profile.mode == mode)
-        return np.flatnonzero(self._table.is_participating & has_mode)
+        has_mode = self.table.select_sites(lambda profile: profile.mode == mode)
+        return np.flatnonzero(self.table.is_participating & has_mode)
 
     def _describe_site(self, category: SiteCategory, row: int) -> str:
-        table = self._table
+        table = self.table
         match category:
             case "silent" if number := table.sites.latest_rounds[row]:
                 return f"Its last upload was in round {number}"

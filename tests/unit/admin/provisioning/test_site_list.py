@@ -1,8 +1,12 @@
 import pytest
 
 from protoblend.admin.errors import AdminError
-from protoblend.admin.provisioning.site_list import read_sites
-from protoblend.protocol.admin import Cohort
+from protoblend.admin.provisioning.site_list import (
+    find_unknown_room_types,
+    read_sites,
+    select_share,
+)
+from protoblend.protocol.site_settings import SettingsChange
 
 
 @pytest.mark.parametrize(
@@ -40,16 +44,52 @@ def test_spreadsheet_forms_give_the_same_sites(tmp_path, content):
         (b"site_id,room_type\n#4 bus,bus\n", "line 2: site_id '#4 bus'"),
         (b'site_id,note\nbus-1,"open\nbus-2,x\n', "line 2: a quoted cell has no closing"),
         (b"site_id,seats\nbus-1,4\nTotal,4\n", "line 3: 'Total' looks like a summary row"),
+        (b"site_id,room type,hardwre\na,bus,x\n", "column 'hardwre' is unknown"),
+        (b"site_id,mode\na,off\n", "line 2: mode is 'off'"),
+        (b"site_id,capacity\na,0\n", "line 2: .* capacity is '0'"),
+        (b"site_id,capacity\na,4\na,5\n", "line 3: capacity is '5', but '4'"),
     ],
 )
 def test_invalid_file_names_the_cause(tmp_path, content, message):
     (tmp_path / "sites.csv").write_bytes(content)
     with pytest.raises(AdminError, match=message):
-        read_sites(tmp_path / "sites.csv")
+        read_sites(tmp_path / "sites.csv", ["room,note", "Seats"])
 
 
 def test_room_type_and_hardware_are_kept(tmp_path):
     content = "Hardware;Site ID;Room Type\nax200;a; ho\u0302tel \n;b;\n;c;bus\nax210;c;\n"
     (tmp_path / "sites.csv").write_text(content, encoding="utf-8")
-    expected = {"a": Cohort("hôtel", "ax200"), "b": Cohort(), "c": Cohort("bus", "ax210")}
-    assert read_sites(tmp_path / "sites.csv") == expected
+    expected = {
+        "a": SettingsChange("hôtel", "ax200"),
+        "b": SettingsChange(),
+        "c": SettingsChange("bus", "ax210"),
+    }
+    assert read_sites(tmp_path / "sites.csv", []) == expected
+
+
+def test_mode_and_capacity_are_read_unless_their_column_is_ignored(tmp_path):
+    (path := tmp_path / "sites.csv").write_text("site_id,token,Mode,capacity\na,x,Shadow,12\n")
+    assert read_sites(path, []) == {"a": SettingsChange(mode="shadow", capacity=12)}
+    assert read_sites(path, ["capacity"]) == {"a": SettingsChange(mode="shadow")}
+
+
+def test_a_larger_share_contains_a_smaller_one_in_any_order():
+    site_ids = [f"bus-{index}" for index in range(100)]
+    shares = [select_share(site_ids, percent) for percent in (0, 0.1, 7, 50, 100)]
+    assert list(map(len, shares)) == [0, 1, 7, 50, 100]
+    assert set(shares[1]) < set(shares[2]) < set(shares[3])
+    assert select_share(site_ids[::-1], 7) == shares[2]
+
+
+@pytest.mark.parametrize(
+    ("names", "known_names", "expected"),
+    [
+        (["bus"] * 9 + ["hotel"] * 5 + ["buss"], [], [("buss", "bus")]),
+        (["shopp"] * 9, ["bus", "shop"], [("shopp", "shop")]),
+        (["classroom"] * 9 + ["class room"] * 3, [], [("class room", "classroom")]),
+        (["BUS"], ["bus", "shop"], []),
+        (["bus"], [], []),
+    ],
+)
+def test_a_room_type_that_no_other_site_has_gets_the_nearest_one(names, known_names, expected):
+    assert find_unknown_room_types(names, known_names, 20) == expected

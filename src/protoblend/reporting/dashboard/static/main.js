@@ -19,6 +19,7 @@ import {
 import { refreshHeatMap } from "./heat-map.js";
 import { renderCountdown, renderOverview, renderUnknownOverview } from "./overview.js";
 import { refreshReport } from "./report.js";
+import { refreshSiteHealth } from "./site-health.js";
 import { refreshSites } from "./sites.js";
 import { changeView, getView } from "./view.js";
 
@@ -31,6 +32,7 @@ const PANELS = {
   report: refreshReport,
   "heat-map": refreshHeatMap,
   sites: refreshSites,
+  "site-health": refreshSiteHealth,
   explanation: refreshExplanation,
 };
 
@@ -117,7 +119,7 @@ function renderSession() {
 
 /** `source` is the element that the user activated. */
 function navigate(changes, source) {
-  const panelId = source.closest("#sites, #visits, #site-id")?.id;
+  const panelId = source.closest("#sites, #site-health, #visits, #site-id")?.id;
   changeView(changes, changes.site && panelId ? { panelId, siteId: changes.site } : null);
   if (changes.site) {
     // Selecting the shown site again requests and reveals it too.

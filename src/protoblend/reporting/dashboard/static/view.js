@@ -13,13 +13,19 @@ export const CATEGORY_LABELS = {
 };
 
 // `sort` names a column of the cohort table, with "-" before it for a descending order.
-const DEFAULTS = { since: "7d", sort: "Sharing", list: "suspect", page: "1", site: "", class: "" };
+// `start` and `pending` select the sites of the health table.
+const DEFAULTS = {
+  ...{ since: "7d", sort: "Sharing", list: "suspect", page: "1", site: "", class: "" },
+  ...{ start: "", pending: "" },
+};
 const VALIDATORS = {
   since: (value) => Object.hasOwn(PERIOD_DAYS, value),
   sort: (value) => /^-?[A-Za-z ]{1,20}$/.test(value),
   list: (value) => Object.hasOwn(CATEGORY_LABELS, value),
   page: (value) => /^[1-9][0-9]{0,8}$/.test(value),
   site: (value) => value !== "",
+  start: (value) => /^[\w.:-]{1,64}$/.test(value),
+  pending: (value) => value === "true",
   class: (value) => /^[0-9]{1,2}$/.test(value),
 };
 
