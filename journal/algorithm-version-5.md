@@ -101,7 +101,32 @@ and 0.90 after. The noise exceeds the cost, which is one more distance for each 
 | [A sole holder's steep first step](bugs/bug-steep-sole-holder-is-rejected.md) | A wrong class 0 | That class is left out |
 | [A right tag that the mean refutes](bugs/bug-right-tag-is-overruled.md) | A wrong tag | The site gets the type of its signal, and affects no other site |
 
-A cohort has no range without a room type, or with fewer than three holders of class 0. Version 4's screening alone
-applies there. Taking all sites without a room type for one cohort removed the 225 gross errors among 8,429 such
-sites (`--no-tags`). But a majority of another kind then took a class from an unlabelled bus in the isolation
-property, which is the bug that version 4 fixed. It was not kept.
+## Cohorts without a room type or without empty rooms
+
+At first these had no range. Taking all sites without a room type for one cohort removed their gross errors, but a
+majority of another kind then took a class from an unlabelled bus in the isolation property. Such a cohort is inferred,
+so a second site that agrees with an outside row now refutes it. Over 31 outside sites refute it too.
+
+Blends with a gross error, from `small_cohorts.py` with seeds from 0. No healthy fleet lost a class in any row.
+
+| Fleets | Change | Before | After |
+|---|---|---|---|
+| `--no-tags`, 300 | Sites without a room type have a range | 93 of 5,324 | 0 |
+| `--empty-counts 0`, 500 | The median of the lowest classes replaces the empty room | 127 of 2,527 | 62 |
+| The same | Two peers that are over 32 steps apart serve no site without labels | 62 | 4 |
+| `--empty-counts 1 2`, 500 | The first two, against version 4 | 166 of 3,288 | 0 |
+
+A class below that median is checked against its holder's lowest one. What is left is a sole holder's wrong lowest class, or a
+wrong class when no other site has a step. A signal that saturates sends the same bytes. With `--empty-counts 0 1`, 3 of 300 fleets had such an error.
+
+On 7,740 generated sites, half of them without tags, these rules and the [links between remote sites](bugs/bug-cells-miss-small-cohorts.md) changed 2 blends.
+
+## Rare classes in a sampled reference set
+
+The sketch said nothing about a site's classes, so the sample missed the only holder of a class. The whole class mask needs 21
+of its 64 bits, which only the shape could give up. The highest class needs 5, which the hash of the rows gives up. A round's
+version is fixed before its first upload, and a change of version forgets the latest uploads, so each round has one layout.
+
+A tenth of the set now alternates between the groups of one stratum and highest class, smallest group first. With 600 of 3,000
+`deployment` sites as references, the MAE of 200 sites went from 0.811 to 0.800 (`latent`), from 0.986 to 0.998 (`multipath`)
+and from 1.996 to 2.002 (`motion`). A rare class below its holders' highest can still be missed.

@@ -16,9 +16,13 @@ from protoblend.protocol.uploads import Upload, create_upload
 TAGS = {"room_type": "bus", "hardware": "ap1"}
 # Errors are in units of the signal of one person. Gains alone cause up to 4.
 GROSS_ERROR = 30
+# The numbers of sites that have labelled only their empty room, from which each fleet draws one.
+EMPTY_COUNTS = (3, 8, 25)
 
 
-def draw_fleet(seed: int, tags: dict[str, str]) -> tuple[np.ndarray, dict[str, Upload], Upload]:
+def draw_fleet(
+    seed: int, tags: dict[str, str], empty_counts=EMPTY_COUNTS
+) -> tuple[np.ndarray, dict[str, Upload], Upload]:
     """Return the true class means, the healthy uploads, and the upload of a faulty holder."""
     rng = np.random.default_rng(seed)
     dimension, has_means = rng.choice([8, 16, 64]), rng.random() < 0.5
@@ -44,7 +48,7 @@ def draw_fleet(seed: int, tags: dict[str, str]) -> tuple[np.ndarray, dict[str, U
         first = rng.choice([0, 0, rng.integers(8)])
         return range(first, first + rng.integers(1 + (first == 0), 12))
 
-    class_lists = [[0]] * rng.choice([3, 8, 25]) + [[]] * 2
+    class_lists = [[0]] * rng.choice(empty_counts) + [[]] * 2
     class_lists += [draw_classes() for _ in range(rng.integers(1, 6))]
     uploads = {f"bus-{index}": draw_upload(item) for index, item in enumerate(class_lists)}
     classes, size = draw_classes(), rng.choice([-1, 1]) * 10 ** rng.uniform(2, 4)
@@ -53,8 +57,10 @@ def draw_fleet(seed: int, tags: dict[str, str]) -> tuple[np.ndarray, dict[str, U
     return curve, uploads, draw_upload(classes, faulty_rows)
 
 
-def score_fleet(seed: int, algorithm_version: int, has_tags: bool = True) -> Counter:
-    curve, uploads, faulty = draw_fleet(seed, TAGS if has_tags else {})
+def score_fleet(
+    seed: int, algorithm_version: int, has_tags: bool = True, empty_counts=EMPTY_COUNTS
+) -> Counter:
+    curve, uploads, faulty = draw_fleet(seed, TAGS if has_tags else {}, empty_counts)
     record, figures = RoundRecord(round=1, algorithm_version=algorithm_version), Counter()
     for name, fleet in ("healthy", uploads), ("faulty", uploads | {"bus-faulty": faulty}):
         for blend in PreparedRound(record, fleet, "").compute_blends(list(uploads)):
@@ -74,11 +80,12 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--versions", type=int, nargs="+", default=[NEWEST_ALGORITHM_VERSION])
     parser.add_argument("--no-tags", action="store_true")
+    parser.add_argument("--empty-counts", type=int, nargs="+", default=EMPTY_COUNTS)
     options = parser.parse_args()
     for version in options.versions:
         totals = Counter()
         for seed in range(options.seed, options.seed + options.fleets):
-            totals.update(score_fleet(seed, version, not options.no_tags))
+            totals.update(score_fleet(seed, version, not options.no_tags, options.empty_counts))
         print(f"algorithm version {version}", *(f"  {k}: {v}" for k, v in totals.items()), sep="\n")
 
 

@@ -1,15 +1,27 @@
-# Cells miss peers among thousands of small cohorts (open)
+# Cells miss peers among thousands of small cohorts
 
 **Found by** a review of the documented limits. Above 16,384 sites, thousands of unrelated cohorts of
-ten fill fewer classes than with all pairs.
+ten filled fewer classes than with all pairs.
 
-**Cause.** Such cohorts have no centroid, and the lists of remote sites split them.
+**Cause.** Such cohorts have no centroid. Two of their sites that hold different classes lie in different
+directions, so the lists of remote sites split them.
 
 **Failed attempt.** All remote sites were kept in one list. At 50,000 sites (`benchmarks/kernel.py
 --fleets small-cohorts`), the filled classes rose from 15.2 to 16.5, where [all pairs](../cell-search.md)
-gave 17.3. The CPU time rose from 18 s with version 3 to 36 s. It then grows with the square of the
-sites, which endangers the 60 s and fails `test_candidate_lists_are_bounded`, so the change was undone.
-Nothing was tried for the loss of rare cohorts to the reference set above 100,000 sites.
+gave 17.3. The CPU time rose from 18 s with version 3 to 36 s, and then grows with the square of the sites.
+
+**Fix,** in algorithm version 5. Each remote site is linked to its four nearest peers in half of its list. A connected
+component of up to a cell's size joins one list whole. A site outside the reference set follows its nearest peer.
+The lists keep their bound. The links cost half as many comparisons again, and only in a space with over 16,384 remote sites.
+
+Share of the classes of all pairs that are filled, with `candidate_count` 128:
+
+| Sites | Cohorts | Version 4 | Version 5 |
+|---|---|---|---|
+| 4,000 | 400 | 97.6% | 99.96% |
+| 4,000 | 800 | 95.2% | 99.76% |
+| 6,000 | 1,200 | 95.3% | 99.61% |
+| 6,000, of which 2,900 are references | 300 | 95.6% | 99.94% |
 
 **Test.** `test_search_by_cells_fills_the_classes_of_many_small_cohorts` in
-`tests/unit/aggregation/test_unrelated_cohorts.py`, which is expected to fail.
+`tests/unit/aggregation/test_unrelated_cohorts.py`.

@@ -102,13 +102,14 @@ class _Verifier:
         self, uploads: Mapping[str, Upload], site_ids: list[str]
     ) -> dict[str, Upload]:
         """Raises `AdminError` unless each upload has its receipt's digest and sketch."""
-        has_sketches, selected = self._record.algorithm_version >= FIRST_REFERENCE_VERSION, {}
+        version, selected = self._record.algorithm_version, {}
+        has_sketches = version >= FIRST_REFERENCE_VERSION
         for site_id in site_ids:
             row = bisect.bisect_left(self._columns.site_ids, site_id)
             if (
                 (upload := uploads.get(site_id)) is None
                 or compute_upload_digest(upload) != self._columns.digests[row].hex()
-                or (has_sketches and compute_sketch(upload) != self._columns.sketches[row])
+                or (has_sketches and compute_sketch(upload, version) != self._columns.sketches[row])
             ):
                 raise AdminError(
                     f"the upload of {site_id} in round {self._record.round} does not match its "

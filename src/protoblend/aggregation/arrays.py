@@ -107,7 +107,7 @@ def _list_references(
         rows = (values[site, classes].astype("<f4") + np.float32(0)).tobytes()
         mean = (means[site] + np.float32(0)).tobytes() if table.mean_addresses[site] else b""
         fields = tuple(map(int, classes)), counts, rows, table.tags[site], mean, len(mean)
-        return compute_sketch(Upload(space, table.dimension, *fields))
+        return compute_sketch(Upload(space, table.dimension, *fields), record.algorithm_version)
 
     def compute_sketches(sites: Integers) -> Sketches:
         return np.fromiter(map(sketch_site, sites.tolist()), np.uint64)

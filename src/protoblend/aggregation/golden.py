@@ -22,7 +22,7 @@ GOLDEN_DIGESTS = {
     2: "f77b45d35d2b643758a424a781c0d1e75d8563f7a379ad9a4841331934866e15",
     3: "245ff65c8b8f3e2d48804e9ebb28ad75a47720ae4a322615f83fdcc281078c20",
     4: "6ed7d2a4bec0e64df4bece04e2a6e19c2346e30f541bedd38f4f895eb42c3dac",
-    5: "5d2e200c3c64529f393c5dc6a3319407d6cca2b6117c14f1f3ce5c55a4fd4648",
+    5: "5a4937f22e4888dd0d5472b4f354515f8b3c2c87fa48a402bc2435a1e92709d9",
 }
 _COHORT_COUNT = 5
 
@@ -107,6 +107,12 @@ def _build_cohort_uploads() -> dict[str, Upload]:
     groups += [("outside", typed, [4, 5], 2**20, 1), ("outside", typed, [5, 9], 0, 1)]
     groups += [("untyped", untyped, [0], 0, 8), ("untyped", untyped, [], 0, 1)]
     groups += [("untyped", untyped, [4, 8], 900, 3)]
+    groups += [("kinds", untyped, [0], 0, 7), ("kinds", untyped, [0, 1, 2], 0, 2)]
+    groups += [("kinds", untyped, [1, 2, 3], 2**14, 2), ("kinds", untyped, [2, 5], -(2**20), 1)]
+    groups += [("busy", typed, [first, 5], 0, 1) for first in (2, 3, 4)]
+    groups += [("busy", typed, [1, 6, 7], 2**20, 1), ("busy", typed, [], 0, 1)]
+    groups += [("pair", typed, [0, 1], offset, 1) for offset in (0, 2**20)]
+    groups += [("pair", typed, [], 0, 1)]
     uploads = {}
     for index, (space, tags, classes, offset, site_count) in enumerate(groups):
         for site_id in (f"{space}-{index}-{site}" for site in range(site_count)):

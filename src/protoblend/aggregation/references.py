@@ -33,6 +33,8 @@ _STRATIFIED_SHARE = 0.15
 # The share that goes to the sites whose rows are most unlike those of their stratum. They include
 # the small cohorts that no tag marks. See journal/reference-set.md.
 _RARE_SHARE = 0.2
+# The share that is spread equally over the highest classes of each stratum.
+_CLASS_SHARE = 0.1
 _WINDOW_BIT_COUNT = 10
 # A site with few labels looks rare by noise alone, and is of little use as a peer.
 _RARITY_BITS_PER_CLASS = 2
@@ -40,6 +42,8 @@ _RARITY_BITS_PER_CLASS = 2
 _INDEX_BIT_COUNT = 24
 _INDEX_MASK = (1 << _INDEX_BIT_COUNT) - 1
 _PRIORITY_BIT_COUNT = 20
+# Two such values and a site index fit in an int64.
+_MAX_GROUP_RANK = (1 << 19) - 1
 
 
 def select_references(record: RoundRecord, site_ids: Sequence[str], sketches: Sketches) -> Flags:
@@ -77,7 +81,8 @@ def select_reference_uploads(
     evidence = np.array([_bound_evidence(uploads[site_id]) for site_id in site_ids], np.int64)
 
     def compute_sketches(sites: Integers) -> Sketches:
-        values = (compute_sketch(uploads[site_ids[site]]) for site in sites.tolist())
+        version = record.algorithm_version
+        values = (compute_sketch(uploads[site_ids[site]], version) for site in sites.tolist())
         return np.fromiter(values, np.uint64)
 
     is_reference = mark_references(record, evidence, compute_sketches).tolist()
@@ -103,7 +108,7 @@ def mark_references(
         is_reference[sites] = _rank_in_groups(spaces, _draw_priorities(sketches)) < count
     sites = np.flatnonzero(evidence > MEAN_ONLY_EVIDENCE)
     if len(sites) > _UNSAMPLED_FACTOR * (count := int(scale * reference_count)):
-        is_reference[sites] = _sample_labelled(get_sketches(sites), count, record.strategy)
+        is_reference[sites] = _sample_labelled(get_sketches(sites), count, record)
     return is_reference
 
 
@@ -124,12 +129,12 @@ def _bound_evidence(upload: Upload) -> int:
     return MEAN_ONLY_EVIDENCE + 1 if upload.classes else min(upload.unlabelled_count, 1)
 
 
-def _sample_labelled(sketches: Sketches, count: int, strategy: str) -> Flags:
+def _sample_labelled(sketches: Sketches, count: int, record: RoundRecord) -> Flags:
     """Mark `count` sites, with an equal number from each space as far as it has that many."""
     priorities, spaces = _draw_priorities(sketches), fields.SPACE.extract_values(sketches)
     is_sampled = np.zeros(len(sketches), np.bool_)
     # The baselines estimate means of the whole fleet, so their sample must be uniform.
-    if strategy == "peer":
+    if record.strategy == "peer":
         # Each further class, up to five, doubles a site's chance.
         priorities >>= fields.EVIDENCE.extract_values(sketches) - (MEAN_ONLY_EVIDENCE + 1)
         strata = spaces << fields.STRATUM.bit_count | fields.STRATUM.extract_values(sketches)
@@ -139,6 +144,9 @@ def _sample_labelled(sketches: Sketches, count: int, strategy: str) -> Flags:
         _mark_smallest(
             is_sampled, _measure_frequencies(sketches, priorities), int(_RARE_SHARE * count)
         )
+        if record.algorithm_version >= fields.FIRST_HIGHEST_CLASS_VERSION:
+            ranks = _rank_by_highest_class(sketches, strata, priorities)
+            _mark_smallest(is_sampled, ranks, int(_CLASS_SHARE * count))
     _mark_smallest(is_sampled, _rank_in_groups(spaces, priorities), count - int(is_sampled.sum()))
     return is_sampled
 
@@ -148,6 +156,18 @@ def _mark_smallest(is_sampled: Flags, keys: Integers, count: int) -> None:
     sites = np.flatnonzero(~is_sampled)
     entries = keys[sites] << _INDEX_BIT_COUNT | sites
     is_sampled[np.partition(entries, count)[:count] & _INDEX_MASK] = True
+
+
+def _rank_by_highest_class(sketches: Sketches, strata: Integers, priorities: Integers) -> Integers:
+    """Return keys that alternate between the groups of one stratum and highest class.
+
+    Within one rank, the smallest group is first.
+    """
+    highest_classes = fields.HIGHEST_CLASS.extract_values(sketches)
+    groups = strata << fields.HIGHEST_CLASS.bit_count | highest_classes
+    _, groups, sizes = np.unique(groups, return_inverse=True, return_counts=True)
+    ranks = np.minimum(_rank_in_groups(groups, priorities), _MAX_GROUP_RANK)
+    return np.asarray(ranks * (_MAX_GROUP_RANK + 1) + np.minimum(sizes[groups], _MAX_GROUP_RANK))
 
 
 def _measure_frequencies(sketches: Sketches, priorities: Integers) -> Integers:

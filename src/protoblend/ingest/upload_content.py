@@ -70,4 +70,5 @@ def decode_content(request: Request, expected: messages.ContentRequest) -> messa
         return messages.UploadContent(digest, space_key, payload)
     validate_algorithm_version(upload, expected.algorithm_version)
     bucket = compute_room_type_bucket(upload.tags.get(ROOM_TYPE_TAG))
-    return messages.UploadContent(digest, space_key, payload, compute_sketch(upload), bucket)
+    sketch = compute_sketch(upload, expected.algorithm_version)
+    return messages.UploadContent(digest, space_key, payload, sketch, bucket)

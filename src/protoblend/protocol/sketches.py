@@ -1,6 +1,6 @@
 """The 64 bits of a receipt from which a round's reference set is chosen.
 
-The layout is part of algorithm version 3, because it decides which sites can be peers.
+The layout is part of the algorithm version, because it decides which sites can be peers.
 """
 
 import functools
@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 
 Sketches = NDArray[np.uint64]
@@ -36,6 +37,9 @@ SHAPE = SketchField(17, 28)
 EVIDENCE = SketchField(14, 3)
 # A hash of the rows.
 CONTENT = SketchField(0, 14)
+# From FIRST_HIGHEST_CLASS_VERSION, a labelled site's highest class replaces these bits of CONTENT.
+HIGHEST_CLASS = SketchField(0, 5)
+FIRST_HIGHEST_CLASS_VERSION = 5
 # All fields that depend on the rows alone.
 ROWS = SketchField(0, STRATUM.shift)
 
@@ -43,16 +47,19 @@ MEAN_ONLY_EVIDENCE = 1
 _HALF_WEIGHT_SAMPLE_COUNT = 5
 
 
-def compute_sketch(upload: Upload) -> int:
-    """Return the unsigned 64-bit sketch of `upload`, which is the same on every machine."""
+def compute_sketch(upload: Upload, algorithm_version: int = NEWEST_ALGORITHM_VERSION) -> int:
+    """Return the unsigned 64-bit sketch of `upload` for a round of `algorithm_version`."""
     stratum = f"{upload.tags.get(ROOM_TYPE_TAG)}\0{upload.tags.get(HARDWARE_TAG)}"
     row = (upload.prototypes or upload.unlabelled_mean)[: 4 * upload.dimension]
+    content = zlib.crc32(row)
+    if upload.classes and algorithm_version >= FIRST_HIGHEST_CLASS_VERSION:
+        content = content << HIGHEST_CLASS.bit_count | upload.classes[-1]
     return (
         SPACE.pack_value(zlib.crc32(upload.space.encode(), upload.dimension))
         | STRATUM.pack_value(zlib.crc32(stratum.encode()))
         | SHAPE.pack_value(_compare_features(row) if row else 0)
         | EVIDENCE.pack_value(_compute_evidence(upload))
-        | CONTENT.pack_value(zlib.crc32(row))
+        | CONTENT.pack_value(content)
     )
 
 

@@ -16,7 +16,6 @@ from tests.support.linear_sites import (
     create_cohort,
     create_linear_upload,
 )
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import compute_blends, prepare_round
 
 CLASSES = tuple(range(11))
@@ -226,15 +225,17 @@ def test_faulty_holder_causes_no_gross_error_in_random_small_cohorts():
     assert totals["faulty fleets: classes in other blends"] > 0.95 * healthy_count
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="cohort_without_range_gets_faulty_holder: only a room type declares a cohort",
-)
 def test_faulty_holder_causes_no_gross_error_in_random_small_cohorts_without_tags():
     scores = [score_fleet(seed, NEWEST_ALGORITHM_VERSION, has_tags=False) for seed in range(20)]
-    with check_promise():
-        assert not any(score["faulty fleets: blends with a gross error"] for score in scores)
+    assert not any(score["faulty fleets: blends with a gross error"] for score in scores)
+
+
+@pytest.mark.parametrize("counts", [(0,), (0, 1), (1, 2)])
+@pytest.mark.parametrize("has_tags", [True, False])
+def test_faulty_holder_causes_no_gross_error_with_few_holders_of_class_0(has_tags, counts):
+    for seed in range(40):
+        score = score_fleet(seed, NEWEST_ALGORITHM_VERSION, has_tags, counts)
+        assert not score["faulty fleets: blends with a gross error"], seed
 
 
 @pytest.mark.parametrize("has_mean", [True, False])

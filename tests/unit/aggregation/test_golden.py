@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from protoblend.aggregation import golden, sites, verify_golden_digest
+from protoblend.aggregation import golden, references, sites, verify_golden_digest
 from protoblend.aggregation.peer import blender, cold_start, rule, space
 from protoblend.aggregation.peer.blending import cohort_ranges, tiles
 from protoblend.aggregation.peer.cold_start import list_required_tags
@@ -101,8 +101,10 @@ def test_digest_of_version_4_depends_on_step(monkeypatch, module, name, replacem
         (cohort_ranges, "_INSIDE_SHARE", 1e-30),
         (local_scales.LocalScales, "measure_scale", lambda *arguments: 0.0),
         (cold_start, "_MIN_OCCUPIED_SHARE", 0.0),
+        (cells, "_find_components", lambda *arguments: None),
+        (references, "_CLASS_SHARE", 0.0),
     ],
-    ids=["ranges", "inside", "wider-search", "majority"],
+    ids=["ranges", "inside", "wider-search", "majority", "links", "classes"],
 )
 def test_digest_of_version_5_depends_on_step(monkeypatch, owner, name, replacement):
     monkeypatch.setattr(owner, name, replacement)

@@ -156,40 +156,45 @@ def test_aggregate_chooses_the_same_set(strategy):
         assert rows[support > 0].tobytes() == blend.prototypes
 
 
-@pytest.fixture(scope="module")
-def unsampled_holder_uploads():
-    """Only one of 100 similar sites holds class 3, and it is not among 10 references."""
+def create_rare_class_uploads(holder, common_classes, rare_class):
+    """Only `holder` of 100 similar sites holds `rare_class`."""
     prototypes, _ = generate_fleet(100, 16, cohort_count=1)
-    for index in range(1, 100):
-        sample_counts = np.zeros(prototypes.shape[:2], int)
-        sample_counts[:, :3] = sample_counts[index, 3] = 30
-        uploads = build_uploads(prototypes, sample_counts)
-        if format_site_id(index) not in select_uploads(create_record(10), uploads):
-            return uploads
-    pytest.fail("every holder of class 3 is a reference")
+    sample_counts = np.zeros(prototypes.shape[:2], int)
+    sample_counts[:, common_classes] = sample_counts[holder, rare_class] = 30
+    return build_uploads(prototypes, sample_counts)
+
+
+@pytest.mark.parametrize(("class_count", "rare_class"), [(3, 3), (3, 20), (12, 12)])
+def test_sampled_reference_set_fills_a_rare_class(class_count, rare_class):
+    for holder in range(1, 100, 9):
+        uploads = create_rare_class_uploads(holder, range(class_count), rare_class)
+        blends = compute_blends(uploads, parameters={"reference_count": 10})
+        assert sum(rare_class in blend.classes for blend in blends.values()) > 90
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="sample_misses_rare_holders: a sampled reference set leaves out the few holders of a "
-    "class",
+    reason="sample_misses_rare_low_class: a sketch has only the highest class of its site",
 )
-def test_sampled_reference_set_fills_a_rare_class(unsampled_holder_uploads):
-    def count_filled_sites(reference_count):
-        parameters = {"reference_count": reference_count}
-        blends = compute_blends(unsampled_holder_uploads, parameters=parameters)
-        return sum(3 in blend.classes for blend in blends.values())
-
-    assert count_filled_sites(100) > 1
-    filled_count = count_filled_sites(10)
-    with check_promise():
-        assert filled_count > 1
+def test_sampled_reference_set_fills_a_rare_class_below_a_common_one():
+    for holder in range(1, 100, 9):
+        uploads = create_rare_class_uploads(holder, [0, 1, 5], 3)
+        blends = compute_blends(uploads, parameters={"reference_count": 10})
+        with check_promise():
+            assert sum(3 in blend.classes for blend in blends.values()) > 90
 
 
-def test_explanation_does_not_deny_an_unsampled_holder(unsampled_holder_uploads):
+def test_explanation_does_not_deny_an_unsampled_holder():
+    fleets = ((holder, create_rare_class_uploads(holder, [0, 1, 5], 3)) for holder in range(1, 99))
+    uploads = next(
+        uploads
+        for holder, uploads in fleets
+        if format_site_id(holder) not in select_uploads(create_record(10), uploads)
+    )
+
     def get_reason(reference_count, label):
-        prepared = PreparedRound(create_record(reference_count), unsampled_holder_uploads, "")
+        prepared = PreparedRound(create_record(reference_count), uploads, "")
         return prepared.explain_blend(format_site_id(0))[label].unfilled_reason
 
     assert get_reason(200, 4) == NO_HOLDER_REASON

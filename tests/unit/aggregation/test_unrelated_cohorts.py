@@ -4,7 +4,6 @@ import pytest
 
 from protoblend.aggregation import aggregate
 from tests.support.linear_sites import BUS_TAGS, HOTEL_TAGS, create_cohort, create_linear_upload
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import generate_fleet, prepare_round
 
 
@@ -106,17 +105,10 @@ def test_unlabelled_uploads_of_another_dimension_leave_a_tags_only_site_its_peer
     check_bus_blends(buses, create_cohort("shop", range(3), [], shop_tags, dimension=8))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="cells_miss_small_cohorts: the search by cells misses peers among many small "
-    "unrelated cohorts",
-)
 def test_search_by_cells_fills_the_classes_of_many_small_cohorts():
     prototypes, sample_counts = generate_fleet(4000, 32, cohort_count=400)
     exact, searched = (
         aggregate(prototypes, sample_counts, parameters=parameters, thread_count=1).support > 0
         for parameters in ({}, {"all_pairs_limit": 0, "candidate_count": 128})
     )
-    with check_promise():
-        assert searched[exact].mean() > 0.995
+    assert searched[exact].mean() > 0.995

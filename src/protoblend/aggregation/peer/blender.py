@@ -158,8 +158,10 @@ class PeerBlender:
         return self._room_types.indices[sites] if has_types else np.full(len(sites), NO_TYPE)
 
     def _find_cohorts(self, sites: Integers, scales: LocalScales) -> Integers:
-        hardware = [self._table.tags[site].get(HARDWARE_TAG) for site in sites.tolist()]
-        return scales.find_cohorts(self._get_types(sites), hardware)
+        return scales.find_cohorts(self._get_types(sites), self._list_hardware(sites))
+
+    def _list_hardware(self, sites: Integers) -> list[str | None]:
+        return [self._table.tags[site].get(HARDWARE_TAG) for site in sites.tolist()]
 
     def _compute_limits(self, sites: Integers, fleet: Fleet) -> Floats:
         noise = self._relative_noise[sites]
@@ -285,8 +287,8 @@ class PeerBlender:
         is_offset_only = self._table.find_offset_only(sites)
         is_inside = np.zeros(len(sites), np.bool_)
         if ranges := self._space.cohort_ranges:
-            cohorts = self._find_cohorts(sites, self._space.local_scales)
-            is_inside = ranges.mark_inside(queries.addresses, cohorts)
+            hardware = self._list_hardware(sites)
+            is_inside = ranges.mark_inside(queries.addresses, self._get_types(sites), hardware)
         if types is None:
             reach = Reach(limits, np.ones(len(sites)), is_inside)
             return blend_tile(fleet, own, peers, keys, reach, is_offset_only, output)

@@ -11,7 +11,7 @@ from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
-from protoblend.aggregation.peer.blending.curves import is_faulty_pair
+from protoblend.aggregation.peer.blending.curves import is_distant_pair, is_faulty_pair
 from protoblend.aggregation.peer.blending.screening import MIN_MEDIAN_COUNT
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
@@ -214,6 +214,8 @@ class TagBlender:
         if len(peers) < parameters.min_cold_start_peers:
             return None
         if self._table.algorithm_version >= 4 and is_faulty_pair(self._fleet.curves, peers):
+            return None
+        if self._table.algorithm_version >= 5 and is_distant_pair(self._fleet.curves, peers):
             return None
         if self._table.algorithm_version >= 2:
             max_count = max(parameters.all_pairs_limit, parameters.candidate_count)

@@ -12,7 +12,11 @@ from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.alignment import summarize_sites
 from protoblend.aggregation.peer.blending.cohort_ranges import CohortRanges
-from protoblend.aggregation.peer.blending.curves import is_faulty_pair, measure_curves
+from protoblend.aggregation.peer.blending.curves import (
+    is_distant_pair,
+    is_faulty_pair,
+    measure_curves,
+)
 from protoblend.aggregation.peer.blending.targets import HOLDER_DTYPE
 from protoblend.aggregation.peer.blending.tiles import Fleet
 from protoblend.aggregation.peer.cold_start import TagBlender
@@ -86,10 +90,14 @@ class PeerSpace:
         # None if no row is outside its range.
         self.cohort_ranges: CohortRanges | None = None
         if table.algorithm_version >= 5:
-            ranges = CohortRanges(table, scale_sites.cohorts, scale_sites.feature_weights)
+            ranges = CohortRanges(table, site_types, scale_sites.feature_weights)
             self.fleet = self.fleet._replace(
                 outside_masks=ranges.outside_masks, max_scales=ranges.max_scales
             )
+            if is_distant_pair(self.fleet.curves, signatures.peers):
+                count = max(parameters.min_cold_start_peers, 3.0)
+                stricter = self.fleet.parameters._replace(min_cold_start_peers=count)
+                self.fleet = self.fleet._replace(parameters=stricter)
             self.cohort_ranges = ranges if ranges.outside_masks.any() else None
         self.local_scales = LocalScales(signatures, scale_sites, parameters)
         # For a second search without the peers that hold only class 0. None if it cannot differ.

@@ -1,5 +1,6 @@
 """Rules that compare a closed round's manifest and blends with the clients' own records."""
 
+import functools
 import itertools
 import multiprocessing
 import random
@@ -185,15 +186,16 @@ def _load_references(recomputation: Recomputation, process_count: int) -> dict[s
     sources = recomputation.uploads
     site_ids = sorted(sources)
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as processes:
-        sketches = processes.map(_load_sketch, map(sources.__getitem__, site_ids), chunksize=1024)
+        load_sketch = functools.partial(_load_sketch, recomputation.record.algorithm_version)
+        sketches = processes.map(load_sketch, map(sources.__getitem__, site_ids), chunksize=1024)
         flags = select_references(recomputation.record, site_ids, np.fromiter(sketches, np.uint64))
         site_ids = list(itertools.compress(site_ids, flags))
         uploads = processes.map(_load_upload, map(sources.__getitem__, site_ids), chunksize=1024)
         return dict(zip(site_ids, uploads, strict=True))
 
 
-def _load_sketch(recorded: tuple[bytes, UploadSource]) -> int:
-    return compute_sketch(_load_upload(recorded))
+def _load_sketch(algorithm_version: int, recorded: tuple[bytes, UploadSource]) -> int:
+    return compute_sketch(_load_upload(recorded), algorithm_version)
 
 
 def _load_upload(recorded: tuple[bytes, UploadSource]) -> Upload:

@@ -2,7 +2,11 @@
 
 The screening compares a blend's holders with each other, so it cannot tell which of two is wrong.
 But every site of a room type and hardware shows where its empty room is, and its holders show how
-far a count is from there. See journal/algorithm-version-5.md.
+far a count is from there.
+
+The sites without a room type that share a hardware may be rooms of several kinds. So among them,
+two sites outside the range that agree with each other are another kind, and not faulty.
+See journal/algorithm-version-5.md.
 """
 
 import numpy as np
@@ -18,6 +22,8 @@ from protoblend.aggregation.arithmetic import (
 from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.native.simd import view_row
 from protoblend.aggregation.peer.blending.screening import MIN_MEDIAN_COUNT
+from protoblend.aggregation.peer.search.local_scales import index_cohorts
+from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.sites import CLASS_BITS, ROW_COUNT, SiteTable, sample_evenly
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -28,6 +34,10 @@ _MAX_DISTANCE_RATIO = 64.0
 _INSIDE_SHARE = 0.25
 # The number of a cohort's sites from which each median is taken.
 _SAMPLE_SIZE = 31
+# Two rows agree if their squared distance is within this share of that from the empty room.
+_AGREEMENT_SHARE = 0.25
+# Replaces NO_TYPE in the key of a cohort.
+_UNTYPED = NO_TYPE - 1
 # `[row, occupied class]`: the count of the row over that of the class. Row 0 counts as one person.
 _COUNT_RATIOS = np.maximum(np.arange(ROW_COUNT), 1.0)[:, None] / np.arange(1, CLASS_COUNT)
 # Predicts a row's squared distance from that of a class. Upwards it grows as on a straight curve,
@@ -37,10 +47,12 @@ _GROWTH = _COUNT_RATIOS * np.maximum(_COUNT_RATIOS, 1.0)
 
 
 class CohortRanges:
-    """`cohorts` has an index from 1 for each site of `table`, or 0 if the site has no cohort."""
+    """The ranges of the reference sites in `table`, which have the room `types`."""
 
-    def __init__(self, table: SiteTable, cohorts: Integers, feature_weights: Floats) -> None:
+    def __init__(self, table: SiteTable, types: Integers, feature_weights: Floats) -> None:
         self._feature_weights = feature_weights
+        types, peers = _replace_no_type(types), np.flatnonzero(table.class_masks)
+        cohorts, _, self._indices = index_cohorts(table, types, peers)
         # Indices 0 and -1, and cohorts with too few sites, have no limits.
         cohort_count = int(cohorts.max(initial=0)) + 2
         self._centers = np.zeros((cohort_count, table.dimension), np.float32)
@@ -51,28 +63,54 @@ class CohortRanges:
                 self._measure_range(cohort, table.addresses[members])
         distances = self._measure_distances(table.addresses, cohorts)
         # `[site]`: bit c is set if the site's class c is outside its cohort's range.
-        self.outside_masks: Integers = (
-            distances > self._limits[cohorts, :CLASS_COUNT]
-        ) @ CLASS_BITS
+        limits, is_held = self._limits[cohorts, :CLASS_COUNT], table.addresses != 0
+        is_outside = distances > limits
+        # A class without a limit is outside if all of its holder's other classes are.
+        is_offset = is_outside.any(axis=1) & (is_outside == is_held & (limits < np.inf)).all(axis=1)
+        is_outside[is_offset] = is_held[is_offset]
+        # It is also outside if it is much farther than its holder's lowest class.
+        lowest = np.take_along_axis(distances, is_held.argmax(axis=1)[:, None], axis=1)
+        bounds = _MAX_DISTANCE_RATIO * lowest + self._limits.min(axis=1)[cohorts, None]
+        is_outside |= (limits == np.inf) & (distances > bounds)
+        self.outside_masks: Integers = is_outside @ CLASS_BITS
+        untyped = np.flatnonzero((self.outside_masks != 0) & (types == _UNTYPED))
+        for cohort in np.unique(cohorts[untyped]).tolist():
+            sites = untyped[cohorts[untyped] == cohort]
+            rows = table.addresses[sites] * is_outside[sites]
+            is_confirmed = np.full(len(sites), len(sites) > _SAMPLE_SIZE)
+            if len(sites) <= _SAMPLE_SIZE:
+                _confirm_sites(rows, distances[sites], feature_weights, is_confirmed)
+            self.outside_masks[sites[is_confirmed]] = 0
         # `[site]`: a wrong row can inflate the fleet scale, so its cohort gets this bound.
         is_affected = np.isin(cohorts, cohorts[self.outside_masks != 0])
         self.max_scales: Floats = np.where(
-            is_affected, self._limits[cohorts, 0] / _MAX_DISTANCE_RATIO, np.inf
+            is_affected, self._limits.min(axis=1)[cohorts] / _MAX_DISTANCE_RATIO, np.inf
         )
 
-    def mark_inside(self, addresses: Integers, cohorts: Integers) -> NDArray[np.bool_]:
+    def mark_inside(
+        self, addresses: Integers, types: Integers, hardware: list[str | None]
+    ) -> NDArray[np.bool_]:
         """Mark the sites whose `[site, row]` `addresses` are well inside their cohorts' ranges.
 
         Any other site may belong to a distant group with the same tags, and keeps its peers there.
         """
+        pairs = zip(_replace_no_type(types).tolist(), hardware, strict=True)
+        cohorts = np.array([self._indices.get(pair, -1) for pair in pairs], np.int64)
         limits = _INSIDE_SHARE * self._limits[cohorts]
         is_inside = (self._measure_distances(addresses, cohorts) <= limits).all(axis=1)
-        return np.asarray(is_inside & (limits[:, 0] < np.inf))
+        return np.asarray(is_inside & (limits[:, -1] < np.inf))
 
     def _measure_range(self, cohort: int, addresses: Integers) -> None:
-        empty_rooms = sample_evenly(addresses[addresses[:, 0] != 0, :1], _SAMPLE_SIZE)
-        holders = sample_evenly(addresses[addresses[:, 1:].any(axis=1)], _SAMPLE_SIZE)
-        if len(empty_rooms) < MIN_MEDIAN_COUNT or not len(holders):
+        first_labels = (addresses != 0).argmax(axis=1)
+        sites = np.flatnonzero(first_labels == 0)
+        if len(sites) < MIN_MEDIAN_COUNT:
+            # The median of every site's lowest class replaces the empty room.
+            sites = np.arange(len(addresses))
+        sites = sample_evenly(sites, _SAMPLE_SIZE)
+        empty_rooms = addresses[sites, first_labels[sites], None]
+        origin = int(compute_lower_median(first_labels[sites], 0))
+        addresses = np.pad(addresses[:, origin:], [(0, 0), (0, origin)])
+        if not len(holders := sample_evenly(addresses[addresses[:, 1:].any(axis=1)], _SAMPLE_SIZE)):
             return
         rows = np.empty((len(empty_rooms), len(self._feature_weights)), np.float32)
         _copy_rows(empty_rooms, rows)
@@ -86,7 +124,10 @@ class CohortRanges:
         predictions = np.sort(np.where(is_held[:, None], distances[:, None, 1:] * _GROWTH, np.inf))
         medians = predictions[range(len(holders)), :, (is_held.sum(axis=1) - 1) // 2]
         typical_distances = compute_lower_median(spread, 0.0) + compute_lower_median(medians, 0.0)
-        self._limits[cohort] = _MAX_DISTANCE_RATIO * typical_distances
+        # A saturating signal can take any step below `origin`, so those classes have no limit.
+        self._limits[cohort, origin:] = (
+            _MAX_DISTANCE_RATIO * typical_distances[: ROW_COUNT - origin]
+        )
 
     def _measure_distances(self, addresses: Integers, cohorts: Integers) -> Floats:
         """Return each row's squared distance from its cohort's empty room, or 0 if it is absent."""
@@ -96,6 +137,24 @@ class CohortRanges:
         distances = np.zeros(addresses.shape)
         _measure_distances(addresses, centers, self._feature_weights, distances)
         return distances
+
+
+def _replace_no_type(types: Integers) -> Integers:
+    return np.where(types == NO_TYPE, _UNTYPED, types)
+
+
+@compile_kernel
+def _confirm_sites(
+    addresses: Integers, distances: Floats, feature_weights: Floats, is_confirmed: NDArray[np.bool_]
+) -> None:
+    """Mark the sites that agree with another on a class. `distances` are from the empty room."""
+    for site in range(len(addresses)):
+        for other in range(len(addresses)):
+            for label in range(CLASS_COUNT if other != site else 0):
+                row, other_row = addresses[site, label], addresses[other, label]
+                if row != 0 and other_row != 0:
+                    distance = compute_row_distance(row, other_row, feature_weights)
+                    is_confirmed[site] |= distance <= _AGREEMENT_SHARE * distances[site, label]
 
 
 @compile_kernel

@@ -73,6 +73,28 @@ def is_faulty_pair(curves: Curves, peers: Integers) -> bool:
     return bool(larger > _MAX_PAIR_SLOPE_RATIO * smaller > 0)
 
 
+def is_distant_pair(curves: Curves, peers: Integers) -> bool:
+    """Return whether `peers` are exactly two sites that are far more than a step apart.
+
+    One of them may be faulty, and a site without labels cannot remove their offsets.
+    """
+    if len(peers) != 2 or not (step := curves.steps[peers].max()):
+        return False
+    distance = _measure_gap(curves.addresses[peers], curves.feature_weights)
+    return bool(distance > _MAX_PAIR_SLOPE_RATIO * step)
+
+
+@compile_kernel
+def _measure_gap(addresses: Integers, feature_weights: Floats) -> float:
+    """Return the smallest distance between a row of site 0 and a row of site 1."""
+    gap = np.inf
+    for first in addresses[0]:
+        for second in addresses[1]:
+            if first != 0 and second != 0:
+                gap = min(gap, compute_row_distance(first, second, feature_weights))
+    return gap
+
+
 @compile_kernel
 def _measure_curves(curves: Curves, mean_addresses: Integers, start: int, stop: int) -> None:
     weights = curves.feature_weights

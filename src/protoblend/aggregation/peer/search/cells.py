@@ -6,7 +6,8 @@
 | Outlier | Those, and the outliers of nearby centroids |
 | Remote: too far for an ordinary peer | Only outliers: all of them, or those in its direction |
 
-The last two find the cohorts that are too small to have a centroid.
+The last two find the cohorts that are too small to have a centroid. From algorithm version 5,
+remote sites that are linked by short distances share one list, whatever their directions.
 
 Every choice compares unique integer keys, so the result is a function of the closed round alone.
 The cell count and every list are bounded, so time and memory are linear in the site count.
@@ -22,7 +23,11 @@ from numpy.typing import NDArray
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
 from protoblend.aggregation.panels import build_panels
-from protoblend.aggregation.peer.rule import PeerParameters, compute_finite_median
+from protoblend.aggregation.peer.rule import (
+    PeerParameters,
+    compute_distance_limits,
+    compute_finite_median,
+)
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_BIT_COUNT,
@@ -32,10 +37,17 @@ from protoblend.aggregation.peer.search.distances import (
     decode_distances,
     encode_key,
 )
+from protoblend.aggregation.peer.search.selection import list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
 from protoblend.aggregation.peer.search.space_statistics import SpaceStatistics
 from protoblend.aggregation.quantization import SiteRows, quantize_peers
-from protoblend.aggregation.sites import ROW_COUNT, sample_evenly, sample_irregularly
+from protoblend.aggregation.sites import (
+    ROW_COUNT,
+    TILE_SIZE,
+    sample_evenly,
+    sample_irregularly,
+    split_evenly,
+)
 from protoblend.protocol.limits import CLASS_COUNT
 
 Result = TypeVar("Result")
@@ -49,6 +61,9 @@ _MAX_OUTLIER_SHARE = 2
 _MAX_REMOTE_SHARE = 8
 # If the remote sites need several lists, each site is in about this many.
 _LISTS_PER_REMOTE_SITE = 32
+# Links are searched in this share of a remote list, and a site has up to this many.
+_LINK_SEARCH_SHARE = 1 / 2
+_LINK_COUNT = 4
 _MAX_CENTROID_COUNT = 1024
 _TRAINING_SITES_PER_CENTROID = 32
 _ITERATION_COUNT = 2
@@ -125,7 +140,8 @@ class Cells:
         thread_count: int,
     ) -> None:
         peers, candidate_count = signatures.peers, int(parameters.candidate_count)
-        self._fleet_scale = statistics.fleet_scale
+        self._fleet_scale, self._peer_rows = statistics.fleet_scale, statistics.peer_rows
+        self._parameters = parameters
         units = self._compute_units(relative_noise)
 
         def create_search(centroids: SiteRows) -> CentroidSearch:
@@ -166,6 +182,9 @@ class Cells:
         remote_peers = peers[(distances > remote_radii / _REMOTE_OVERLAP)[peers]]
         max_count = candidate_count * _MAX_REMOTE_SHARE
         self._remote_search: CentroidSearch | None = None
+        # `[remote cell]` and `[site]`: see `_join_linked_sites`.
+        self._link_lists: list[Integers] = []
+        self._linked_cells = np.full(len(keys), -1)
         if len(remote_peers) <= max_count:
             self._lists.append([remote_peers])
             return
@@ -176,7 +195,11 @@ class Cells:
         centroids = Centroids(signatures, groups, thread_count)
         search = create_search(centroids.rows._replace(weights=np.sign(centroids.rows.weights)))
         self._remote_search = search
-        self._lists += [[sites] for sites in _list_by_rank(search, remote_peers, max_count)]
+        lists = _list_by_rank(search, remote_peers, max_count)
+        self._lists += [[sites] for sites in lists]
+        if signatures.algorithm_version >= 5:
+            self._link_lists = [sites[: int(max_count * _LINK_SEARCH_SHARE)] for sites in lists]
+            self._join_linked_sites(signatures, remote_peers, relative_noise, thread_count)
 
     def find_cells(
         self,
@@ -198,6 +221,13 @@ class Cells:
         if self._remote_search:
             keys = self._remote_search.find_nearest(queries.select_sites(remote), thread_count)
             cells[remote] += keys & SITE_MASK
+        if self._link_lists:
+            links = reference_indices[remote]
+            others = remote[links < 0]
+            rows, noise = queries.select_sites(others), relative_noise[others]
+            links[links < 0] = self._find_links(rows, links[links < 0], noise, thread_count)[:, 0]
+            linked_cells = np.append(self._linked_cells, -1)[links]
+            cells[remote] = np.where(linked_cells < 0, cells[remote], linked_cells)
         return cells
 
     def list_candidates(self, cell: int) -> Integers:
@@ -205,6 +235,60 @@ class Cells:
         sites = np.sort(np.concatenate(self._lists[cell]))
         candidates: Integers = sites[np.diff(sites, prepend=-1) > 0]
         return candidates
+
+    def _join_linked_sites(
+        self, signatures: Signatures, peers: Integers, relative_noise: Floats, thread_count: int
+    ) -> None:
+        """Give each small connected component of `peers` one cell, whose list has all of it.
+
+        Two sites of a cohort that hold different classes may lie in different directions. But each
+        finds some others of the cohort in its own direction, so links connect them.
+        """
+        assert self._remote_search is not None
+        queries, candidate_count = (
+            signatures.select_queries(peers),
+            self._parameters.candidate_count,
+        )
+        links = self._find_links(queries, peers, relative_noise[peers], thread_count)
+        roots = np.arange(len(self._linked_cells))
+        _find_components(peers, links, roots)
+        sizes = np.bincount(roots)[roots]
+        sites = np.flatnonzero((sizes > 1) & (sizes <= candidate_count * _CELL_SHARE))
+        cells = np.full(len(roots), -1)
+        cells[peers] = self._remote_search.find_nearest(queries, thread_count) & SITE_MASK
+        first_cell = 2 * self._search.count
+        groups = _group_sites(cells[roots[sites]], sites, self._remote_search.count)
+        for cell, members in enumerate(groups, first_cell):
+            # A list takes whole components, by ascending root, up to a bound.
+            member_roots = np.append(np.sort(roots[members]), len(roots))
+            stop_root = member_roots[min(int(candidate_count * _MAX_NEAR_SHARE), len(members))]
+            members = members[roots[members] < stop_root]
+            (ranked,) = self._lists[cell]
+            max_count = int(candidate_count * _MAX_REMOTE_SHARE) - len(members)
+            self._lists[cell] = [members, ranked[:max_count]]
+            self._linked_cells[members] = cell
+
+    def _find_links(
+        self, queries: SiteRows, own_sites: Integers, relative_noise: Floats, thread_count: int
+    ) -> Integers:
+        """Return `[query, rank]`: the nearest remote peers within the distance limit, or -1."""
+        assert self._remote_search is not None
+        cells = self._remote_search.find_nearest(queries, thread_count) & SITE_MASK
+        groups = _group_sites(cells, np.arange(len(cells)), self._remote_search.count)
+        keys = np.empty((len(cells), _LINK_COUNT), np.int64)
+
+        def search_cell(cell: int, _: int) -> None:
+            if not len(groups[cell]):
+                return
+            panels = build_panels(self._peer_rows, np.sort(self._link_lists[cell]))
+            for tile in split_evenly(groups[cell], TILE_SIZE):
+                rows = queries.select_sites(tile)
+                tile_keys = compute_keys(panels, rows, own_sites[tile], self._parameters)
+                keys[tile] = list_smallest_keys(tile_keys, _LINK_COUNT)
+
+        map_ranges(search_cell, len(groups), 1, thread_count)
+        limits = compute_distance_limits(self._fleet_scale, relative_noise, self._parameters)
+        return np.where(decode_distances(keys) <= limits[:, None], keys & SITE_MASK, -1)
 
     def _compute_units(self, relative_noise: Floats) -> Floats:
         return self._fleet_scale * np.maximum(1.0, (1 + relative_noise) / 2)
@@ -296,6 +380,22 @@ def _list_by_rank(search: CentroidSearch, peers: Integers, max_count: int) -> li
     centroids, sites, ranks = map(np.concatenate, zip(*parts, strict=True))
     lists = _group_sites(centroids, sites, search.count, ranks)
     return [sites[:max_count].copy() for sites in lists]
+
+
+@compile_kernel
+def _find_components(sites: Integers, links: Integers, roots: Integers) -> None:
+    """Turn the identity `roots` into the smallest site of each site's connected component."""
+    for index in range(len(sites)):
+        for other in links[index]:
+            site = sites[index]
+            while other >= 0 and roots[site] != roots[other]:
+                if roots[site] < roots[other]:
+                    site, other = other, site
+                # Rem's algorithm: splice the larger path into the smaller one.
+                parent, roots[site] = roots[site], roots[other]
+                site = parent
+    for site in range(len(roots)):
+        roots[site] = roots[roots[site]]
 
 
 @compile_kernel
