@@ -82,6 +82,8 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     snapshot_digest: str | None = None
     commit_log: Literal["etcd", "sqlite"] = "etcd"
     listen_host: str = "127.0.0.1"
+    # Serves /healthz and /readyz without TLS, where no flood of sites' handshakes delays them.
+    probe_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] | None = None
     # A path, or a program name to look up on PATH.
     etcd_program: str = "etcd"
     etcd_election_timeout_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=30)] = 0.6

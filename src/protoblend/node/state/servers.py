@@ -1,4 +1,4 @@
-"""Builds the state process's two servers: one for other nodes, and one behind the front ends."""
+"""Builds the state process's servers: for other nodes, behind the front ends, and for probes."""
 
 import socket
 from collections.abc import Iterable
@@ -40,7 +40,7 @@ _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 
 
 async def start_servers(node: Node, tls: NodeTls) -> Activity:
-    """Start both servers, and return the counts that the caller must maintain."""
+    """Start the servers, and return the counts that the caller must maintain."""
     config, replication, rounds, views = (
         node.bundle.config,
         node.replication,
@@ -78,7 +78,8 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
         node.bundle, follower, replica, heartbeats, rounds.blends, activity, fleet, views.summarizer
     )
     server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
-    node_socket = await bind_socket(await choose_listen_host(config), config.node.peer_port)
+    host = await choose_listen_host(config)
+    node_socket = await bind_socket(host, config.node.peer_port)
     serve_protocol(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
 
     committer = node.access.issuer.committer
@@ -115,6 +116,10 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
     api_socket.listen(_API_BACKLOG)
     # aiofastnet's own server spins and logs megabytes a second while `accept` fails with EMFILE.
     serve_protocol(api_socket, api_server)
+    if config.probe_port:
+        probe_routes = [route for route in api_routes if route.path in ("/healthz", "/readyz")]
+        probe_server = await _create_server(probe_routes, [report_problems])
+        serve_protocol(await bind_socket(host, config.probe_port), probe_server)
     return activity
 
 
