@@ -114,10 +114,31 @@ it, its disk works, and its node gets an answer from the leader's etcd peer port
 |---|---|
 | Keep the witnesses, and their parser | About 900 lines for a few minutes of each cluster's life |
 | Start the record at once | A minority of upgraded nodes confirms nothing |
-| **Trust etcd's commit, and keep only the publication** | 78 lines. An upgraded node tells a majority of each close before it applies it, so a node of 0.3.1 never serves an older blend |
+| Trust etcd's commit, and keep only the publication | Built first, in 78 lines. It was worse than 0.3.1, as follows |
+| Let a majority of upgraded nodes use the record among themselves | A node of 0.3.1 applies whatever etcd returns, so it would answer from a history that the record has overruled |
+| **Be a real witness, without the parser** | Chosen. About 400 lines in two files named `level_4.py`, which the next release can delete |
 
-The price is the protection of 0.3.0 until the level rises: the guard's checksum of etcd's log covers all but its last
-second. That checksum stays at level 5 too, because it keeps most damaged members from splitting etcd.
+We had guessed that a few minutes with the protection of 0.3.0 would do. But a dead worker keeps a cluster at level 4
+for any length of time, and tests then showed three regressions from 0.3.1.
+
+| Regression | Fix |
+|---|---|
+| Damage to the last second of one etcd log lost an acknowledged upload | A witness stores a checksum of the log up to its end, and the guard verifies it before the member starts |
+| Upgraded nodes served no blends while etcd had no quorum | They answer and make the call `read-published-log` |
+| `recover` lacked the commits that etcd had compacted on a full disk | An aggregator copies the confirmed entries to `level-4/`, in the record's file format |
+
+Release 0.3.1 parsed the log to learn whether it holds a Raft index. The witness now asks the member. etcd handles Raft's
+batches one at a time, and a linearizable read is answered from a later batch than any that began before it. So one read
+shows the revision, a second that its entry is written, and a third that the last frame which the witness saw is complete.
+
+Release 0.3.1 also applied entries before they were witnessed, and needed rules to notice one that etcd had undone. An
+upgraded node applies only witnessed entries, and reads them again after the witnesses have answered. That costs one more
+read for each page, and only until the level rises.
+
+The copy for `recover` lags by half a second, because etcd's own log still has the newest entries. Commits that a process of
+0.3.1 made on a full disk are in no copy. `recover` of 0.3.1 reads those, and the output says so.
+
+The guard's checksum of etcd's log stays at level 5, because it keeps most damaged members from splitting etcd.
 
 `recover` reads a disk below level 5 by starting etcd with `--force-new-cluster` on a copy. etcd drops the last entry
 there, because it logs a commit only with the next entry. That entry may have a receipt, so a search of the log's bytes

@@ -23,13 +23,24 @@ from tests.support.operations import (
     run_round,
     send_uploads,
 )
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.released import create_released_environment
+
+# The aggregators that still run 0.3.1. The tests damage node2, and read from node3.
+with_released_nodes = pytest.mark.parametrize(
+    "released_names",
+    [(), ("node1",), ("node2",), ("node3",), ("node1", "node2"), ("node1", "node3")],
+    ids="+".join,
+)
 
 
 @pytest.fixture
-async def cluster(tmp_path, seed):
-    """The three aggregators run this version. worker1 has only run 0.3.1, and is stopped."""
+def released_names():
+    return ()
+
+
+@pytest.fixture
+async def cluster(tmp_path, seed, released_names):
+    """The other aggregators run this version. worker1 has only run 0.3.1, and is stopped."""
     directory, environment = tmp_path / "cluster", create_released_environment("0.3.1")
     nodes = plan_cluster([None] * 3, [None]).nodes
     hosts = [f"--host={node.host}:{node.port}" for node in nodes[:3]]
@@ -44,6 +55,8 @@ async def cluster(tmp_path, seed):
         local.stop()
         async with AdminClient(local.cluster, retry_seconds=60) as admin:
             cluster = FaultCluster(local, admin, None, seed)
+            for name in released_names:
+                cluster.injectors[name].environment = environment
             cluster.start_nodes(*cluster.names)
             await cluster.wait_until_ready(*cluster.names)
             assert (await admin.get_versions()).current.feature_level == 4
@@ -69,11 +82,6 @@ async def test_status_names_the_worker_that_blocks_the_upgrade_and_the_remedy(cl
 
 
 @pytest.mark.fault_matrix
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="level_4_recover_lacks_compacted_commits: etcd serves no compacted revision",
-)
 async def test_commits_that_etcd_has_compacted_on_a_full_disk_are_kept(cluster, tmp_path):
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "shop"])
     await cluster.kill_nodes("node3")
@@ -100,38 +108,25 @@ async def test_commits_that_etcd_has_compacted_on_a_full_disk_are_kept(cluster, 
     for name in ("node2", "node3"):
         shutil.rmtree(cluster.get_data_directory(name))
 
-    def run_recover(directory, *options, environment=None):
-        """Return the output, and the statuses of the last receipt of `bus` and of `shop`."""
-        options = "--cluster", config.directory, "--trust-survivor-tokens", "--nodes=1", *options
-        try:
-            output = run_cli("recover", directory, *options, env=environment).stdout
-            path = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
-            return output, [
-                call_until_answered(
-                    load_cluster(directory), tokens[item["site_id"]], "GET", path.format(**item)
-                )[0]
-                for item in receipts
-            ]
-        finally:
-            if directory.exists():
-                LocalCluster(directory).stop()
-
-    output, statuses = run_recover(tmp_path / "incomplete")
-    if statuses != [200, 401]:
-        assert "etcd has compacted log index" in output
-        assert "`protoblend recover` of release 0.3.1" in output
-        environment = create_released_environment("0.3.1")
-        assert run_recover(tmp_path / "complete", environment=environment)[1] == [200, 401]
-    with check_promise():
-        assert statuses == [200, 401]
+    directory = tmp_path / "recovered"
+    options = "--cluster", config.directory, "--trust-survivor-tokens", "--nodes=1"
+    try:
+        run_cli("recover", directory, *options)
+        path = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
+        statuses = [
+            call_until_answered(
+                load_cluster(directory), tokens[item["site_id"]], "GET", path.format(**item)
+            )[0]
+            for item in receipts
+        ]
+    finally:
+        if directory.exists():
+            LocalCluster(directory).stop()
+    assert statuses == [200, 401]
 
 
 @pytest.mark.fault_matrix
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="level_4_log_damage_loses_upload: only the commit record detects a lost etcd entry",
-)
+@with_released_nodes
 async def test_upload_survives_damage_to_the_last_second_of_one_write_ahead_log(cluster):
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
     await cluster.kill_nodes("node3")
@@ -145,3 +140,41 @@ async def test_upload_survives_damage_to_the_last_second_of_one_write_ahead_log(
     disks.roll_back_etcd(cluster.get_data_directory("node2"), copy)
     await restart_without_node1(cluster)
     check_receipt(config, tokens["bus"], receipt, "node2")
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.parametrize("released_names", [("node2",)])
+async def test_an_upgraded_node_verifies_what_it_has_witnessed_before_its_upgrade(cluster):
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await cluster.kill_nodes("node3")
+    await cluster.wait_until_ready("node1", "node2")
+    await asyncio.to_thread(send_uploads, config, tokens)
+    copy = await cluster.copy_data_directory("node2")
+    (receipt,) = await asyncio.to_thread(send_uploads, config, tokens, 2)
+    await cluster.kill_nodes("node1", "node2")
+    disks.roll_back_etcd(cluster.get_data_directory("node2"), copy)
+    cluster.injectors["node2"].environment = None
+    await restart_without_node1(cluster)
+    check_receipt(config, tokens["bus"], receipt, "node2")
+
+
+@pytest.mark.fault_matrix
+@with_released_nodes
+async def test_every_node_serves_the_last_blend_while_etcd_has_no_quorum(cluster):
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "shop"])
+    await asyncio.to_thread(run_round, config, tokens)
+    await asyncio.to_thread(run_round, config, tokens)
+    await cluster.admin.change_sites(["shop"], "revoke")
+    await asyncio.to_thread(run_round, config, {"bus": tokens["bus"]})
+
+    def get_blend(site_id, name):
+        path = f"/v1/sites/{site_id}/blend"
+        return call_until_answered(config, tokens[site_id], "GET", path, None, name)
+
+    for name in cluster.names:
+        assert get_blend("bus", name)[0] == 200
+    async with cluster.pause_nodes("node1", "node2", node=False):
+        for name in cluster.names:
+            await wait_until(lambda name=name: not cluster.local.is_ready(name))
+            status, blend = get_blend("bus", name)
+            assert (status, blend["round"], get_blend("shop", name)[0]) == (200, 3, 401)

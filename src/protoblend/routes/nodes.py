@@ -9,7 +9,7 @@ from aiohttp import web
 
 from protoblend.config.node import NodeBundle
 from protoblend.control.consensus.follower import LogFollower
-from protoblend.control.consensus.level_4 import WitnessRequest, answer_witness_request
+from protoblend.control.consensus.level_4 import WitnessRequest
 from protoblend.control.consensus.record_log import RecordRequest
 from protoblend.control.membership.heartbeats import FailureDetector
 from protoblend.delivery.blend_fetcher import BlendKey
@@ -62,9 +62,9 @@ def create_node_routes(
     if config.node.role == "aggregator":
         routes.append(create_route("store-records", StoreRequest, replica.store_records))
     if log := follower.record_log:
-        answer_witness = functools.partial(answer_witness_request, config.node.name)
         routes += [
             create_route("exchange-record", RecordRequest, log.answer_request),
-            create_route("witness-log", WitnessRequest, answer_witness),
+            create_route("witness-log", WitnessRequest, log.level_4.answer_request),
+            create_route("read-published-log", int, log.level_4.answer_read),
         ]
     return routes

@@ -21,6 +21,7 @@ from protoblend.control.log.record.entries import advance_digest, get_state_posi
 from protoblend.control.log.record.files import RecordFiles
 from protoblend.control.log.sqlite_log import SqliteLog
 from protoblend.control.membership.disk.identity import MEMBER_DIRECTORY, Progress, read_disk_record
+from protoblend.control.membership.disk.level_4 import read_copied_entries
 from protoblend.control.state.commands import SealRound, decode_command
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.registry import Registry
@@ -227,6 +228,14 @@ def _apply_etcd_logs(
     """Apply the entries below feature level 5. Return the last index and `Disks.log_failures`."""
     failures: list[str] = []
     later_entries: list[bytes] = []
+    copies: dict[int, bytes] = {}
+    for disk in disks:
+        copies |= read_copied_entries(disk.store.directory.parent)
+    while log_index + 1 in copies:
+        if (entry := copies[log_index := log_index + 1]) != EMPTY_ENTRY:
+            _apply_entry(state, entry)
+        if uses_record(state):
+            return log_index, failures
     # A disk that fails is read again after the others, without its write-ahead log.
     attempts = [(disk, True) for disk in disks]
     for disk, replays_wal in attempts:

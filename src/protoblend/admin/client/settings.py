@@ -75,9 +75,7 @@ async def describe_unfinished_upgrade(client: AdminClient) -> list[str]:
     if (level := versions.current.feature_level) >= FEATURE_LEVEL:
         return []
     headline = (
-        f"The upgrade is unfinished: the cluster has feature level {level} of {FEATURE_LEVEL}. "
-        "An upgraded node has no commit record until it rises, so damage to one etcd log can lose "
-        "an upload."
+        f"The upgrade is unfinished: the cluster has feature level {level} of {FEATURE_LEVEL}."
     )
     return [headline, *_describe_blocking_nodes(versions)]
 

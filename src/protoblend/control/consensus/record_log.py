@@ -10,12 +10,12 @@ import collections
 import math
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 import msgspec
 
-from protoblend.control.consensus.level_4 import confirm_page
+from protoblend.control.consensus.level_4 import Level4Log
 from protoblend.control.etcd.log import EtcdLog
 from protoblend.control.log.interface import Checkpoint, CompactedError, LogPage
 from protoblend.control.log.record.chain import EMPTY_ENTRY, NULL_POSITION, Chain
@@ -83,6 +83,7 @@ class RecordLog:
         # Notified after each change of `record`.
         self.signal = Signal()
         self.etcd_log = etcd_log
+        self.level_4 = Level4Log(own_address.name, client, etcd_log, list_aggregators)
         # Whether the record decides the entries after the reader's state.
         self.is_active = False
         # The number of entries that etcd has placed where the record has another one.
@@ -102,15 +103,19 @@ class RecordLog:
         """Declare that the reader has applied the entries up to `index` to `state`."""
         self._state, record = state, self.record
         self.is_active = uses_record(state) and index >= record.chain.base_index
+        is_worker = self._own_address.role == "worker"
+        expired_index = index if is_worker else min(state.checkpoint_digests)
+        self.level_4.set_applied(index, expired_index)
         if self.is_active:
             record.set_applied(get_state_position(state, index), list_voter_disks(state))
-            is_worker = self._own_address.role == "worker"
-            record.delete_entries(index if is_worker else min(state.checkpoint_digests))
+            record.delete_entries(expired_index)
             self.signal.notify()
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
         if not self._uses_record():
-            return await self._confirm_level_4(await self.etcd_log.append(entry, after_index))
+            return await self._confirm_level_4(
+                after_index, self.etcd_log.append(entry, after_index)
+            )
         start_index = self.record.chain.last_index
         page = await self.etcd_log.append(entry, start_index)
         head_index = page.head_index
@@ -124,13 +129,16 @@ class RecordLog:
 
     async def read(self, after_index: int) -> LogPage:
         if not self._uses_record():
-            return await self._confirm_level_4(await self.etcd_log.read(after_index))
+            call = self.etcd_log.read(after_index)
+            return await self._confirm_level_4(after_index, call, is_linearizable=False)
         return await self.read_linearizable(after_index)
 
     async def read_linearizable(self, after_index: int) -> LogPage:
         """This fails while etcd does, so that nothing waits for an append then."""
         if not self._uses_record():
-            return await self._confirm_level_4(await self.etcd_log.read_linearizable(after_index))
+            return await self._confirm_level_4(
+                after_index, self.etcd_log.read_linearizable(after_index)
+            )
         if self._etcd_failure is not None:
             raise UnavailableError(self._etcd_failure)
         return await self._exchange(self._polled_index)
@@ -138,7 +146,7 @@ class RecordLog:
     async def read_published(self, after_index: int) -> LogPage:
         """Like `read_linearizable` for all but plain entries. It needs no etcd and no write."""
         if not self._uses_record():
-            raise UnavailableError("the cluster has no commit record below feature level 5")
+            return await self.level_4.read_published(after_index)
         return await self._exchange(0, is_published_only=True)
 
     async def list_writers(self) -> set[str]:
@@ -194,9 +202,12 @@ class RecordLog:
             raise CompactedError
         return self.is_active
 
-    async def _confirm_level_4(self, page: LogPage) -> LogPage:
+    async def _confirm_level_4(
+        self, after_index: int, call: Awaitable[LogPage], *, is_linearizable: bool = True
+    ) -> LogPage:
+        page = await self.level_4.confirm_page(after_index, call, is_linearizable=is_linearizable)
         self._etcd_failure = None
-        return await confirm_page(page, self._client, self._own_address, self._list_aggregators())
+        return page
 
     def _propose_page(self, after_index: int, page: LogPage) -> None:
         indexes, chain = range(after_index + 1, page.last_index + 1), self.record.chain

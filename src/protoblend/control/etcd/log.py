@@ -51,6 +51,12 @@ class Header(msgspec.Struct):
     revision: int
 
 
+class _Status(msgspec.Struct, rename="camel"):
+    header: Header
+    raft_term: int
+    raft_index: int
+
+
 class _Range(msgspec.Struct):
     kvs: list[KeyValue] = []
     count: int = 0
@@ -155,6 +161,16 @@ class EtcdLog:
 
     async def read_linearizable(self, after_index: int) -> LogPage:
         return await self._read_page(after_index, self._get_quorum_size())
+
+    async def get_raft_position(self, index: int, min_term: int) -> tuple[int, int, int]:
+        """Return a committed revision from `index` on, with a Raft term and index that cover it."""
+
+        def validate(status: _Status) -> None:
+            if status.header.revision < index or status.raft_term < min_term:
+                raise UnavailableError(f"an etcd member lacks revision {index} or term {min_term}")
+
+        status = await self._client.call("maintenance/status", {}, _Status, validate)
+        return status.header.revision, status.raft_term, status.raft_index
 
     async def list_writers(self) -> set[str]:
         """Compaction keeps the newest value of each key, so a writer's keys are permanent."""

@@ -27,10 +27,15 @@ class _Member(msgspec.Struct):
 class _Header(msgspec.Struct):
     member_id: int
     cluster_id: int = 0
+    revision: int = 0
+    raft_term: int = 0
 
 
-class _MemberList(msgspec.Struct):
+class _Response(msgspec.Struct):
     header: _Header
+
+
+class _MemberList(_Response):
     members: list[_Member] = []
 
 
@@ -89,6 +94,14 @@ class EtcdMembers:
         return await self._client.call_member(
             url, "maintenance/status", {}, MemberStatus, _STATUS_TIMEOUT_SECONDS
         )
+
+    async def read_own_revision(self) -> tuple[int, int]:
+        """Return the revision and the Raft term of a linearizable read of this node's member."""
+        request = {"key": b"\0", "count_only": True}
+        response = await self._client.call_member(
+            self._own_url, "kv/range", request, _Response, _STATUS_TIMEOUT_SECONDS
+        )
+        return response.header.revision, response.header.raft_term
 
     async def transfer_leadership(self, leader: NodeAddress, successor_id: int) -> None:
         """Return once the member of `leader` knows that `successor_id` leads."""

@@ -28,6 +28,11 @@ from protoblend.control.membership.disk.history import (
     read_restore_snapshot,
 )
 from protoblend.control.membership.disk.identity import Disk, DiskRecord
+from protoblend.control.membership.disk.level_4 import (
+    LEVEL_4_WRITE_INTERVAL_SECONDS,
+    Level4Writer,
+    WalWitness,
+)
 from protoblend.control.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
 from protoblend.control.membership.disk.reserve import DiskReserve
 from protoblend.control.membership.disk_recorder import DiskStateRecorder
@@ -268,6 +273,8 @@ class AggregatorRole(Role):
         self._admission = Admission(address, follower, heartbeats, repairer, members)
         log = follower.record_log
         assert log is not None
+        log.level_4.record_index = WalWitness(disk.member_directory, members).record_index
+        self._level_4_writer = Level4Writer(bundle.data_directory, log, replicator.replica)
         self._supervisor = Supervisor(
             bundle,
             self._recorder,
@@ -297,6 +304,7 @@ class AggregatorRole(Role):
             run_periodically(self._recorder.save_progress, _PROGRESS_INTERVAL_SECONDS),
             run_periodically(self._writer.write_entries, 0),
             run_periodically(self._writer.maintain_files, _RECORD_MAINTENANCE_INTERVAL_SECONDS),
+            run_periodically(self._level_4_writer.write_entries, LEVEL_4_WRITE_INTERVAL_SECONDS),
             run_periodically(self._supervise_member, _SUPERVISION_INTERVAL_SECONDS),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
             run_periodically(

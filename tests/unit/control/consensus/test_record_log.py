@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import functools
 import os
 from unittest.mock import AsyncMock, Mock, patch
 
@@ -12,7 +11,6 @@ import pytest
 from protoblend.control.archive.record_writer import RecordWriter
 from protoblend.control.consensus import record_log
 from protoblend.control.consensus.follower import LogFollower
-from protoblend.control.consensus.level_4 import answer_witness_request
 from protoblend.control.consensus.record_log import RecordLog
 from protoblend.control.log.interface import LogPage
 from protoblend.control.log.record.files import RecordFiles
@@ -47,6 +45,7 @@ class Network:
         self.followers, self.writers, self.tasks, self.calls = {}, {}, [], []
         self.etcd, self.silent_names = MemoryLog(), ""
         self.etcd.get_checkpoint = AsyncMock()
+        self.etcd.get_raft_position = AsyncMock(side_effect=lambda index, term: (index, term, 0))
 
     async def start_node(self, name, directory, feature_level):
         aggregators = [ADDRESSES[other] for other in "abc"]
@@ -65,6 +64,7 @@ class Network:
         if name != "w":
             replica = Replica(name, SegmentStore(directory / "segments"), 0, lambda: name)
             writer = self.writers[name] = RecordWriter(directory, follower, replica)
+            log.level_4.record_index = AsyncMock(return_value=0)
             await writer.create_files()
             writer.start_voting(name)
             self.tasks.append(asyncio.create_task(run_periodically(writer.write_entries, 0)))
@@ -74,9 +74,12 @@ class Network:
         if address.name in self.silent_names:
             await asyncio.sleep(timeout_seconds)
             raise UnavailableError("timeout")
-        answer = self.followers[address.name].log.answer_request
-        if method == "witness-log":
-            answer = functools.partial(answer_witness_request, address.name)
+        log = self.followers[address.name].log
+        answer = {
+            "exchange-record": log.answer_request,
+            "witness-log": log.level_4.answer_request,
+            "read-published-log": log.level_4.answer_read,
+        }[method]
         body = msgspec.msgpack.encode(await answer(request))
         return msgspec.msgpack.decode(body, type=response_type)
 
@@ -260,3 +263,40 @@ async def test_a_close_waits_for_a_majority_below_level_5(create_network, monkey
     with pytest.raises(UnavailableError, match="no majority"):
         await network.followers["a"].submit(create_close())
     assert network.followers["a"].state.round == 1
+
+
+async def test_an_entry_that_etcd_replaces_before_it_is_witnessed_is_not_applied(create_network):
+    network = await create_network(commands.FEATURE_LEVEL_0_3_1)
+
+    def replace_entry(index):
+        network.etcd.entries[0] = commands.encode_command(create_plain_command())
+        return 1
+
+    for name in "abc":
+        network.followers[name].log.level_4.record_index.side_effect = replace_entry
+    network.etcd.entries.append(commands.encode_command(create_close()))
+    assert await network.read_round("w") == 1
+    assert network.followers["w"].applied_index == 1
+
+
+async def test_witnesses_of_two_terms_are_no_majority(create_network, monkeypatch):
+    monkeypatch.setattr("protoblend.control.consensus.level_4._TIMEOUT_SECONDS", 0.3)
+    network = await create_network(commands.FEATURE_LEVEL_0_3_1)
+    network.silent_names = "c"
+    network.followers["b"].log.level_4.record_index.return_value = 1
+    with pytest.raises(UnavailableError, match="no majority"):
+        await network.followers["w"].submit(create_plain_command())
+
+
+async def test_a_node_gets_a_missed_close_without_etcd_below_level_5(create_network):
+    network = await create_network(commands.FEATURE_LEVEL_0_3_1)
+    follower = network.followers["c"]
+    # After a restart, a node does not know what it has held.
+    assert not await follower.confirm_state()
+    for name in "abc":
+        await network.followers[name].log.read_linearizable(0)
+    network.silent_names = "c"
+    await network.followers["a"].submit(create_close())
+    network.etcd.entries, network.silent_names = None, ""
+    assert await follower.confirm_state()
+    assert follower.state.round == 2

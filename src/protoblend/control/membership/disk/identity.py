@@ -22,6 +22,7 @@ from protoblend.control.etcd.wal import (
     verify_wal_position,
 )
 from protoblend.control.membership.disk.history import has_history
+from protoblend.control.membership.disk.level_4 import has_witnessed_entries
 from protoblend.control.membership.disk.reserve import write_reserved_file
 from protoblend.control.membership.disk.sentinels import (
     SENTINEL_PREFIX,
@@ -108,8 +109,8 @@ def read_disk_record(data_directory: Path) -> DiskRecord | None:
 class Disk:
     def __init__(self, data_directory: Path, cluster_id: str) -> None:
         self.directory = data_directory
-        self._member_directory = data_directory / MEMBER_DIRECTORY
-        self.etcd_directory = self._member_directory.parent
+        self.member_directory = data_directory / MEMBER_DIRECTORY
+        self.etcd_directory = self.member_directory.parent
         self._cluster_id = cluster_id
         self._member_file: _MemberFile | None = None
         # By directory, the content that a write has left in the file although it then failed.
@@ -146,7 +147,7 @@ class Disk:
             return "new", "the data directory is empty"
         if record.phase == "lost":
             return "lost", "the disk is empty, old or damaged"
-        member = self._member_file = _try_read_file(self._member_directory, _MemberFile)
+        member = self._member_file = _try_read_file(self.member_directory, _MemberFile)
         if member is None or not self._is_wal_intact(member.wal_position):
             return "lost", "etcd's files are missing or damaged"
         # The member's copy is written first, so a crash can leave it one ahead.
@@ -180,13 +181,17 @@ class Disk:
         Only the sentinel's inode is compared, which `chown` keeps on every file system.
         """
         member = self._member_file
-        if member is None or not self._has_content(self._member_directory, member):
+        if member is None or not self._has_content(self.member_directory, member):
             return False
-        return has_sentinel_inode(self._member_directory, member.sentinel)
+        return has_sentinel_inode(self.member_directory, member.sentinel)
 
     def _is_wal_intact(self, position: WalPosition | None) -> bool:
         with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
-            return verify_wal_position(self._wal_directory, position)
+            return (
+                position is not None
+                and verify_wal_position(self._wal_directory, position)
+                and has_witnessed_entries(self.member_directory, position)
+            )
         return False
 
     def _advance_wal_position(self) -> WalPosition:
@@ -197,7 +202,7 @@ class Disk:
     def _has_valid_sentinels(self) -> bool:
         member_sentinel = self._member_file.sentinel if self._member_file else None
         return verify_sentinel(self.directory, self.record.sentinel) and verify_sentinel(
-            self._member_directory, member_sentinel
+            self.member_directory, member_sentinel
         )
 
     def has_wal(self) -> bool:
@@ -216,12 +221,12 @@ class Disk:
         )
         member = _MemberFile(
             progress=progress,
-            sentinel=create_sentinel(self._member_directory)
+            sentinel=create_sentinel(self.member_directory)
             if renew_sentinels or previous is None
             else previous.sentinel,
             wal_position=self._advance_wal_position(),
         )
-        self._write_content(self._member_directory, member)
+        self._write_content(self.member_directory, member)
         self._member_file = member
         sentinel = create_sentinel(self.directory)
         self.save(
@@ -235,7 +240,7 @@ class Disk:
 
     @property
     def _wal_directory(self) -> Path:
-        return self._member_directory / "wal"
+        return self.member_directory / "wal"
 
     def _has_progress_file(self) -> bool:
         return is_path_present(self.directory / _PROGRESS_FILE)
