@@ -120,6 +120,14 @@ def names_columns(text: str, current: Header, label_index: int) -> bool:
     return has_label or len(cells.intersection(current.names)) > len(current.names) / 2
 
 
+def is_log_line(text: str, current: Header) -> bool:
+    """Whether `text` is prose, or has words before the cells that could be a header's."""
+    text = text.lstrip("# ").rstrip(f"{current.delimiter}\r\n")
+    cells = [cell.strip() for cell in text.split(current.delimiter)]
+    is_prose = ": " in text or (f"{current.delimiter} " in text and any(" " in x for x in cells))
+    return is_prose or any(map(_is_word, cells[: -len(current.names)]))
+
+
 def _is_word(name: str) -> bool:
     return bool(_WORD.fullmatch(name)) and not is_missing(name) and "unnamed column" not in name
 

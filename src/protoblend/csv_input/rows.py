@@ -21,7 +21,7 @@ from protoblend.csv_input.cells import (
     parse_number,
 )
 from protoblend.csv_input.columns import ColumnOptions, ColumnPool, SourceChecker, SourceError
-from protoblend.csv_input.headers import Header, names_columns
+from protoblend.csv_input.headers import Header, is_log_line, names_columns
 from protoblend.csv_input.records import MAX_RECORD_LENGTH, Record
 from protoblend.csv_input.table import InvalidLine, Table, WidthError
 from protoblend.csv_input.time_columns import TimeColumns
@@ -158,8 +158,10 @@ class RowReader(Table[Row]):
     def _may_be_header(self, text: str) -> bool:
         """Without `is_strict`, a sensor's log lines and `# columns: a, b` must not stop it."""
         if not self._is_strict:
-            is_prose = text.startswith("#") and ": " in text and not self.header.is_comment
-            if is_prose or not names_columns(text, self.header, self._label_index):
+            if text.startswith("#") and ": " in text and not self.header.is_comment:
+                return False
+            has_known_names = names_columns(text, self.header, self._label_index)
+            if not has_known_names and is_log_line(text, self.header):
                 return False
         return super()._may_be_header(text)
 

@@ -1,6 +1,5 @@
 """A line is a header by its own text. One that may be another header ends the input."""
 
-import contextlib
 import io
 import itertools
 import os
@@ -14,7 +13,6 @@ from protoblend.csv_input.columns import ColumnOptions
 from protoblend.csv_input.records import open_csv
 from protoblend.csv_input.rows import Row, RowReader
 from tests.support.agent_rows import PipeInput
-from tests.support.promises import BrokenPromiseError, check_promise
 
 VALUES = {"time": "1800000060", "label": "12", "a": "-13.5", "b": "2e3", "note": "ok", "seq": "7"}
 EXPECTED_ROW = ({"a": -13.5, "b": 2000}, 12, 1800000060)
@@ -268,18 +266,23 @@ def test_site_of_an_earlier_release_is_stopped_by_a_header_but_by_no_log_line(li
             list(RowReader(PipeInput(f"{text}{header}\n"), is_strict=False))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="upgraded_site_overlooks_renamed_header: stopping there would stop it at log lines too",
+@pytest.mark.parametrize(
+    "header",
+    ["x,y,people", "x, y, people", "RSSI 1,RSSI 2,Head count", "# x,y,people", "4,1.x,y,people"],
 )
-def test_site_of_an_earlier_release_reads_no_row_under_a_wholly_renamed_header():
-    text = f"label,a,b\n{ROWS}x,y,people\n{ROWS}"
+def test_site_of_an_earlier_release_reads_no_row_under_a_wholly_renamed_header(header):
     rows = []
-    with contextlib.suppress(AmbiguousInputError):
-        rows.extend(RowReader(PipeInput(text), is_strict=False))
-    with check_promise():
-        assert sum(isinstance(row, Row) for row in rows) == 3
+    with pytest.raises(AmbiguousInputError, match="may be a header"):
+        rows.extend(RowReader(PipeInput(f"label,a,b\n{ROWS}{header}\n{ROWS}"), is_strict=False))
+    assert [type(row) for row in rows] == 3 * [Row]
+
+
+def test_site_of_an_earlier_release_passes_a_log_line_like_a_header_with_the_advised_option():
+    text = f"label,a,b\n{ROWS}INFO,wifi,connected\n{ROWS}"
+    with pytest.raises(AmbiguousInputError) as error:
+        list(RowReader(PipeInput(text), is_strict=False))
+    options = ColumnOptions(ignored_lines=shlex.split(str(error.value).split("--ignore-line ")[1]))
+    assert len(list(RowReader(PipeInput(text), options, is_strict=False))) == 6
 
 
 def test_line_with_a_unix_time_is_no_header():

@@ -20,7 +20,6 @@ Keys = TypeVar("Keys", int, Integers)
 
 # By number of decimals: a row with up to this many features is coarse.
 _MAX_COARSE_FEATURE_COUNTS = (32, 8, 3, 2)
-MAX_COARSE_DECIMAL_COUNT = len(_MAX_COARSE_FEATURE_COUNTS) - 1
 # Larger values have few decimals only because they are float32.
 _MAX_COARSE_VALUE = 1e5
 # A coarse row with this many features is wide: it seldom equals another by chance.

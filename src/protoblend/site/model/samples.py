@@ -123,12 +123,14 @@ class SampleStore:
     block_log: LabelLog = field(default_factory=LabelLog)
     # The result of `BlockIndex.export_vacancies`.
     vacancies: Integers = field(default_factory=lambda: np.empty((0, 4), np.int64))
-    # Seeds the noise of guessable rows. Empty until the first one.
+    # Seeds the noise. Empty until the first guessable row, because other rows are their own secret.
     secret: bytes = b""
     # The number of samples ever added, and of changes to a label or a time.
     added_count: int = 0
     correction_count: int = 0
     last_run: RowRun = field(default_factory=RowRun)
+    # The number of resets that removed samples.
+    reset_count: int = 0
     # At most one result of `take_index`. Building it costs four times as much as adding a sample.
     _spare_indexes: list[tuple[dict[int, Sample], BlockIndex]] = field(
         default_factory=list, init=False, repr=False
@@ -140,7 +142,9 @@ class SampleStore:
 
     def create_successor(self, feature_count: int) -> "SampleStore":
         """Return an empty store that knows which blocks may have been published."""
-        return replace(self.create_empty(feature_count, self.secret), block_log=self.block_log)
+        store = self.create_empty(feature_count, self.secret)
+        reset_count = self.reset_count + (self.added_count > 0)
+        return replace(store, block_log=self.block_log, reset_count=reset_count)
 
     def set_labels(self, new: NDArray[np.void]) -> "tuple[SampleStore, int]":
         """Return the store in which each key of `new` has its last label, and how many changed.
@@ -431,6 +435,7 @@ class _Editor:
             self._added_count,
             self._correction_count,
             self._run,
+            store.reset_count,
         )
         # A new key may have a block already.
         if not self._new_keys:

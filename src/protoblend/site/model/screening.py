@@ -18,8 +18,8 @@ _COINCIDENCE_RATIO = 1.5
 # distant classes, which several spikes together do not raise.
 _SPIKE_RATIO = 400.0
 # An independent blend differs from the site's means by at least their sampling variance, and a
-# copy by the third of it that prototypes have as noise.
-_COPY_VARIANCE_RATIO = 0.6
+# copy by the half of it that prototypes have as noise.
+_COPY_VARIANCE_RATIO = 0.8
 
 
 def screen_blend(blend: ClassMeans, own_labels: Integers, whiten: Whitener) -> ClassMeans:

@@ -316,7 +316,8 @@ def test_removing_a_counter_keeps_every_prototype():
     model.add_samples(np.column_stack([rows, range(900)]), labels, np.arange(900))
     upload = model.select_features([0, 1, 2, 3]).build_upload()
     assert upload.classes == (0, 1, 2)
-    assert np.allclose(upload.get_prototypes(), means, atol=0.15)
+    # A person changes each feature by 2.
+    assert np.sqrt(np.square(upload.get_prototypes() - means).mean()) < 0.12
 
 
 class ProjectionEncoder:

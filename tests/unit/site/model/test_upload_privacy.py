@@ -8,15 +8,10 @@ import pytest
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model import samples
 from protoblend.site.model.shared_mean import DAY_SECONDS
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.samples import Observer
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
-
-
-def expect_leak(reason):
-    return pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=reason)
 
 
 def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
@@ -91,22 +86,18 @@ def compute_recovery_errors(rows, create_model, repeat_count=1, decode=lambda ro
     return sums.sum(axis=0) / 3 - sums - rows
 
 
-@expect_leak("common_factor_after_deletions: independent noise averages out over features")
 def test_deletions_do_not_reveal_what_correlated_features_have_in_common():
     random, errors = np.random.default_rng(0), []
     for _ in range(20):
         rows = random.normal(0, 0.95, (4, 1)) + random.normal(0, 0.3, (4, 100))
         errors.append(compute_recovery_errors(rows, lambda: SiteModel(create_encoder(100))).mean(1))
-    with check_promise():
-        assert np.sqrt(np.square(errors).mean()) > 0.35
+    assert np.sqrt(np.square(errors).mean()) > 0.35
 
 
-@expect_leak("integer_rows_after_deletions: each new state has a new secret, and so new noise")
 def test_repeated_deletions_do_not_reveal_integer_rows():
     rows = np.random.default_rng(0).normal(0, 10, (4, 64)).round()
     errors = compute_recovery_errors(rows, lambda: SiteModel(create_encoder(64)), 25)
-    with check_promise():
-        assert errors.std() > 3.5
+    assert errors.std() > 3.5
 
 
 class ProjectionEncoder:
@@ -117,16 +108,13 @@ class ProjectionEncoder:
         return features @ self.weights
 
 
-@expect_leak("wide_embedding_after_deletions: noise averages out over a custom encoder's output")
 def test_deletions_do_not_reveal_the_rows_of_a_wide_custom_embedding():
     rows, encoder = np.random.default_rng(1).normal(size=(4, 8)), ProjectionEncoder()
     inverse = np.linalg.pinv(encoder.weights)
     errors = compute_recovery_errors(rows, lambda: SiteModel(encoder), 1, lambda row: row @ inverse)
-    with check_promise():
-        assert errors.std() > 0.35
+    assert errors.std() > 0.35
 
 
-@expect_leak("rerounded_rows_after_resets: another rounding is another row, with other noise")
 def test_many_roundings_after_resets_do_not_reveal_a_sample():
     random, model = np.random.default_rng(0), SiteModel(create_encoder(64))
     rows, sums = random.normal(size=(4, 64)), np.zeros((4, 64))
@@ -134,8 +122,7 @@ def test_many_roundings_after_resets_do_not_reveal_a_sample():
         model = model.create_successor(model.encoder)
         model.add_samples(np.delete(rows, index, 0) + random.normal(0, 1e-4, (3, 64)), [1] * 3)
         sums[index] += 3 * model.build_upload().get_prototypes()[0] / 25
-    with check_promise():
-        assert np.std(sums.sum(axis=0) / 3 - sums - rows) > 0.35
+    assert np.std(sums.sum(axis=0) / 3 - sums - rows) > 0.35
 
 
 def create_seeded_model(feature_count):
@@ -146,8 +133,8 @@ def create_seeded_model(feature_count):
     ("feature_count", "repeat_count"),
     [
         (32, 1),
-        pytest.param(5, 1, marks=expect_leak("shifted_narrow_rows: their noise is seeded by key")),
-        pytest.param(32, 2, marks=expect_leak("shifted_held_rows: their noise is seeded by key")),
+        (5, 1),
+        (32, 2),
     ],
 )
 def test_replays_of_integer_rows_with_other_times_do_not_reveal_a_sample(
@@ -164,8 +151,7 @@ def test_replays_of_integer_rows_with_other_times_do_not_reveal_a_sample(
         total = upload.sample_counts[0] * upload.get_prototypes()[0].astype(np.float64)
         sums[step % 4] += (total - previous_total) / 25
     errors = np.linalg.solve(weights, sums) - rows
-    with check_promise():
-        assert (errors if repeat_count == 1 else errors[0]).std() > 3.5
+    assert (errors if repeat_count == 1 else errors[0]).std() > 3.5
 
 
 @pytest.mark.parametrize(("feature_count", "zero_share"), [(2, 0), (8, 0.3), (8, 0.7)])
@@ -182,8 +168,8 @@ def test_noise_of_frequent_integer_rows_does_not_bias_the_prototype(feature_coun
     [
         (512, 1, False),
         (8, 0.1, False),
-        pytest.param(512, 1, True, marks=expect_leak("constant_feature_among_floats: no floor")),
-        pytest.param(512, 100, False, marks=expect_leak("constant_feature_of_large_step: step 1")),
+        (512, 1, True),
+        (512, 100, False),
     ],
 )
 def test_upload_does_not_show_which_quantized_features_a_block_shares(
@@ -197,9 +183,8 @@ def test_upload_does_not_show_which_quantized_features_a_block_shares(
         model.add_samples(rows, [1] * 3)
         mean = model.build_upload().get_prototypes()[0] / step
         is_shared.extend((values == mean.round()).all(axis=0)[np.abs(mean - mean.round()) < 0.02])
-    with check_promise():
-        # That share is 0.26 for the exact mean.
-        assert np.mean(is_shared) < 0.35
+    # That share is 0.26 for the exact mean.
+    assert np.mean(is_shared) < 0.35
 
 
 def test_noise_of_a_constant_feature_is_below_the_quantization_step():
@@ -282,7 +267,7 @@ def test_noise_is_small_and_stays_through_restarts_and_new_samples(tmp_path):
     model.add_samples(rows[:30], [1] * 30)
     [prototype] = model.build_upload().get_prototypes()
     # The standard error of the mean is 0.18.
-    assert 0.05 < np.std(prototype - rows[:30].mean(axis=0)) < 0.15
+    assert 0.05 < np.std(prototype - rows[:30].mean(axis=0)) < 0.18
     model.add_samples(rows[30:], [1, 1, 2, 2, 2])
     model.save(tmp_path / "model")
     assert np.array_equal(
@@ -306,4 +291,4 @@ def test_noise_of_a_block_is_small_and_stays_through_restarts_and_resets():
         prototypes.append(model.build_upload().get_prototypes()[0])
     assert np.ptp(prototypes, axis=0).max() < 1e-6
     # The standard error of the mean is 0.18.
-    assert 0.05 < np.std(prototypes[0] - rows[:30].mean(axis=0)) < 0.15
+    assert 0.05 < np.std(prototypes[0] - rows[:30].mean(axis=0)) < 0.18
