@@ -68,7 +68,7 @@ So 1/3 costs 1.8%, with a standard error of 2% between seeds. It stays, because 
 
 ## Open
 
-Each has an expected failure in `test_upload_privacy.py`. Two revealed more than 0.3.1, and are now
+[upload-masking](upload-masking.md) has since dealt with each of these. Two revealed more than 0.3.1, and are now
 [closed for most integer rows](sample-noise.md#quantized-rows). These parts of them remain:
 
 - Integer rows that are replayed with other times get new noise if they have fewer than 6 features, or repeat

@@ -1,5 +1,7 @@
 # Noise on every published sample
 
+[upload-masking](upload-masking.md) has replaced this design.
+
 ## Problem
 
 Blocks hide a sample only while it stays in one. Four new state directories with three of the same four

@@ -65,6 +65,11 @@ most of its columns, which none of the 63 does. The price is the misreading that
 label and most features. A new site still stops at up to 21. Its advised pattern was the literal line, which never matched a
 line with a time stamp again; numbers in it are now wildcards.
 
+That misreading was a wrong count with no refusal, so such a site now also stops at a line of the header's width that is not
+prose. `x,y,people` stops it, and so does `INFO,wifi,connected`, which has the same form and needs `--ignore-line`. The 63 lines
+were not run again. What remains is a renamed header in the form of prose: `Head count, RSSI 1, RSSI 2` cannot be told from
+`Link up, channel 1, width 20`.
+
 A date such as `25/01/2027` has one reading, but the same sensor prints `01/02/2027` a week later. That is why an
 ambiguous time stops a pipe only during those first rows.
 

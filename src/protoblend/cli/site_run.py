@@ -188,6 +188,7 @@ def run_site(
             can_upload = store.model and not isinstance(store.encoder, MissingEncoder)
             reader = wait_for_header(
                 functools.partial(open_reader, stream, columns, store),
+                store,
                 output,
                 functools.partial(open_site, store, store.encoder) if can_upload else None,
             )

@@ -188,8 +188,8 @@ def _submit_labels(state_directory: Path, labels: "LabelPeriods", row_zone: tzin
     )
     if (result := submit_labels(state_directory, labels)) is None:
         raise ExpectedError(
-            f"the process that uses {state_directory} does not answer. The labels are queued: an "
-            "agent of this version imports them once it has read its input's header"
+            f"the process that uses {state_directory} does not answer. The labels are queued, and "
+            "it imports them once it resumes or restarts"
         )
     print_line(
         f"{result.matched_label_count:,} of {format_count(result.label_count, 'label')} matched "

@@ -20,6 +20,8 @@ from protoblend.site.agent.processor import RowProcessor
 from protoblend.site.errors import ClusterUnavailableError, SiteError, StateError
 from protoblend.site.rounds import log_blend, log_failure
 from protoblend.site.site import Site
+from protoblend.site.state.remote_calls import answer_calls
+from protoblend.site.state.store import SiteStore
 
 MAX_BATCH_SIZE = 256
 # How long an unreachable cluster may delay the first count, and the exit.
@@ -83,11 +85,15 @@ def run_agent(
 
 def wait_for_header(
     read_header: Callable[[], RowReader],
+    store: SiteStore,
     output: CountWriter,
     open_site: Callable[[], Site] | None,
 ) -> RowReader:
-    """Once the sensor is silent, upload `no_data` from `open_site`. That site ends closed."""
-    results = queue.Queue[RowReader | Exception]()
+    """Meanwhile, answer the calls of commands for `store`.
+
+    Once the sensor is silent, upload `no_data` from `open_site`. That site ends closed.
+    """
+    results, answers_calls = queue.Queue[RowReader | Exception](), True
 
     def read_result() -> None:
         try:
@@ -106,6 +112,13 @@ def wait_for_header(
                 handle_sigterm(site, output)
                 site.set_sensor_silent(True)
                 site.start()
+                answers_calls = False
+            if answers_calls:
+                try:
+                    answer_calls(store)
+                except OSError as error:
+                    _logger.error("cannot answer the calls in %s: %s", store.directory, error)
+                    answers_calls = False
     if isinstance(result, Exception):
         raise result
     return result

@@ -1,8 +1,8 @@
 """The members of every block that was ever complete, and so may have been published.
 
 The log survives evictions and resets. A sample that is in it joins no other block, and a block is
-published only with all its members. Every linear combination of uploads therefore weighs the
-members of a block alike, and none isolates one. See journal/sample-noise.md.
+published only with all its members. Every linear combination of uploads therefore has whole
+blocks, and none isolates a member. See journal/block-log.md.
 
 A block is a run of entries, each with a member's key, its row number and the block's noise level.
 """

@@ -84,7 +84,7 @@ def sum_noise(blocks: Blocks, site_rows: Rows, secret: bytes, reset_count: int) 
     terms = _draw_noise([seed], _UNIFORM_TERM_COUNT * feature_count).reshape(-1, feature_count)
     total += scales * terms.sum(axis=0) / np.sqrt(_UNIFORM_TERM_COUNT)
     # Peers recognize magnitudes by their sign, also if many subcarriers are always 0.
-    return np.where(is_constant & (rows[0, 0] == 0), np.abs(total), total)
+    return np.asarray(np.where(is_constant & (rows[0, 0] == 0), np.abs(total), total))
 
 
 def _estimate_steps(

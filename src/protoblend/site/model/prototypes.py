@@ -1,5 +1,7 @@
 """The prototypes that a site publishes: each class's mean over its complete blocks, with noise."""
 
+from typing import cast
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,7 +17,7 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
     classes = _encode_classes(store, encoder)
     if not classes:
         return ClassMeans(np.empty(0, np.int64), np.empty(0), np.empty((0, encoder.dimension)))
-    site_rows = np.concatenate([rows for rows, _ in classes.values()])
+    site_rows = cast(Rows, np.concatenate([rows for rows, _ in classes.values()]))
     counts, means = [], []
     for rows, is_member in classes.values():
         blocks = _group_rows(rows, store.samples[is_member], store.memberships.select(is_member))

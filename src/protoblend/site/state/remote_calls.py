@@ -70,6 +70,21 @@ def answer_call(
     write_file(path.with_suffix(".result"), msgspec.msgpack.encode(result))
 
 
+def answer_calls(store: SiteStore) -> None:
+    """Answer for a `store` that no site uses. Raises `OSError`."""
+
+    def save_state(result: _Result) -> _Result:
+        store.save()
+        return result
+
+    for path in list_calls(store.directory):
+        answer_call(
+            path,
+            lambda labels: save_state(import_labels(store, labels)),
+            lambda query: save_state(issue_requests(store, query)),
+        )
+
+
 def _write_call(directory: Path, prefix: str, argument: LabelPeriods | RequestQuery) -> Path:
     for path in directory.glob(f"{prefix}*.result"):
         with contextlib.suppress(FileNotFoundError):
@@ -86,7 +101,8 @@ def _wait_for_result(path: Path, result_type: type[_Result]) -> _Result | None:
         if time.monotonic() > deadline:
             return None
         try:
-            _answer_without_site(path.parent)
+            with SiteStore(path.parent, is_temporary=True) as store:
+                answer_calls(store)
         except DirectoryLockedError:
             time.sleep(_RESULT_POLL_SECONDS)
     result = msgspec.msgpack.decode(result_path.read_bytes())
@@ -94,17 +110,3 @@ def _wait_for_result(path: Path, result_type: type[_Result]) -> _Result | None:
     if isinstance(result, str):
         raise StateError(result)
     return msgspec.convert(result, result_type)
-
-
-def _answer_without_site(directory: Path) -> None:
-    def save_state(result: _Result) -> _Result:
-        store.save()
-        return result
-
-    with SiteStore(directory, is_temporary=True) as store:
-        for path in list_calls(directory):
-            answer_call(
-                path,
-                lambda labels: save_state(import_labels(store, labels)),
-                lambda query: save_state(issue_requests(store, query)),
-            )

@@ -7,6 +7,7 @@ import os
 import shlex
 import signal
 import sys
+import time
 from asyncio.subprocess import PIPE
 from pathlib import Path
 
@@ -14,6 +15,8 @@ import pytest
 
 from protoblend import create_encoder
 from protoblend.protocol.uploads import MODE_TAG, STATUS_TAG
+from protoblend.site.labels import LabelPeriods
+from protoblend.site.state.remote_calls import submit_labels
 from tests.support.cluster import run_cli, wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN, lose_upload_response, never_answer
 
@@ -215,6 +218,20 @@ async def test_sensor_without_a_header_is_silent_in_the_uploads(cluster, run_age
     assert (process.returncode, json.loads(output.splitlines()[-1])["count"]) == (0, 2)
     assert "no_data" not in get_latest_upload(cluster).tags.values()
     assert get_latest_upload(cluster).sample_counts == (6, 6, 6)
+
+
+async def test_agent_without_a_header_imports_labels(cluster, run_agent, arguments, tmp_path):
+    start = int(time.time()) - 600
+    rows = "".join(f"{start + 10 * index},,{index / 7},{index % 2}\n" for index in range(1, 6))
+    await run_agent(f"time,{HEADER}{rows}")
+    async with start_agent(arguments, stderr=PIPE) as process:
+        process.stdin.write(20 * b"booting\n")
+        assert b"waiting for a header" in await process.stderr.readline()
+        labels = LabelPeriods([(start, start + 60)], [2])
+        result = await asyncio.to_thread(submit_labels, tmp_path / "state", labels)
+        assert result.changed_sample_count == 5
+        await process.communicate(f"time,{HEADER}{start + 90},,0.3,1\n".encode())
+    assert (process.returncode, get_latest_upload(cluster).classes) == (0, (2,))
 
 
 async def test_sigterm_writes_the_open_period(arguments):

@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
+from benchmarks.upload_privacy import HISTORIES, History, measure_error
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model import samples
 from protoblend.site.model.shared_mean import DAY_SECONDS
@@ -12,6 +13,12 @@ from tests.support.samples import Observer
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
+
+
+@pytest.fixture(autouse=True)
+def seed_secrets(monkeypatch):
+    """Each new state still gets another secret."""
+    monkeypatch.setattr("secrets.token_bytes", np.random.default_rng(0).bytes)
 
 
 def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
@@ -125,6 +132,49 @@ def test_many_roundings_after_resets_do_not_reveal_a_sample():
     assert np.std(sums.sum(axis=0) / 3 - sums - rows) > 0.35
 
 
+@pytest.mark.parametrize(
+    ("history", "signal_name", "min_error"),
+    [
+        (History("replay", repeat_count=10, is_in_runs=True), "32 integers", 0.45),
+        (History("replay", repeat_count=10, held_count=2), "common factor of integers", 0.3),
+        (History("replay", repeat_count=10, jitter=1e-3), "64 floats", 0.35),
+        (HISTORIES["35 deletions, 7 rows"], "32 integers", 0.4),
+    ],
+)
+def test_least_squares_over_all_uploads_reveals_no_sample(history, signal_name, min_error):
+    assert measure_error(history, signal_name, range(2)) > min_error
+
+
+@pytest.mark.parametrize(
+    ("history", "signal_name", "min_error"),
+    [
+        (History("deletion", repeat_count=9, jitter=1e-3), "64 floats", 0.3),
+        (HISTORIES["35 deletions, 7 rows"], "common factor", 0.12),
+    ],
+)
+def test_noise_that_cannot_be_repeated_averages_out_no_faster_than_documented(
+    history, signal_name, min_error
+):
+    assert measure_error(history, signal_name, range(3)) > min_error
+
+
+def test_noise_grows_with_resets_that_removed_samples():
+    def measure_noise(model):
+        model = SiteModel.from_records(model.export_records())
+        model.add_samples(rows, [1] * 3)
+        return np.std(model.build_upload().get_prototypes() - rows.mean(axis=0))
+
+    rows, model = np.random.default_rng(0).normal(size=(3, 256)), SiteModel(create_encoder(256))
+    expected = measure_noise(model)
+    for _ in range(30):
+        model = model.create_successor(model.encoder)
+    assert measure_noise(model) == expected
+    for _ in range(30):
+        model.add_samples(rows, [1] * 3)
+        model = model.create_successor(model.encoder)
+    assert measure_noise(model) > 2 * expected
+
+
 def create_seeded_model(feature_count):
     return SiteModel(create_encoder(feature_count), noise_secret=bytes(range(16)))
 
@@ -191,6 +241,24 @@ def test_noise_of_a_constant_feature_is_below_the_quantization_step():
     model = create_seeded_model(2)
     model.add_samples([[0.002, 10.125], [0.002, 20.5], [0.002, 30.75]], [1] * 3)
     assert 1e-6 < abs(model.build_upload().get_prototypes()[0, 0] - 0.002) < 0.001
+
+
+def test_noise_of_a_constant_feature_has_the_step_that_another_class_shows():
+    rows, model = np.random.default_rng(0).normal(size=(6, 128)), create_seeded_model(128)
+    rows[:, :32] = np.repeat([0, 1000], 3)[:, None]
+    rows[:, 32:64] = np.repeat([0, 0.001], 3)[:, None]
+    model.add_samples(rows, np.repeat([0, 1], 3))
+    prototype = model.build_upload().get_prototypes()[0]
+    assert 0.03 < prototype[:32].mean() / 1000 < 0.2
+    assert 0.03 < prototype[32:64].mean() / 0.001 < 0.2
+
+
+def test_features_that_are_always_zero_stay_magnitudes():
+    rows, model = np.random.default_rng(0).normal(20, 1, (30, 64)), SiteModel(create_encoder(64))
+    rows[:, :12] = 0
+    model.add_samples(rows, [1] * 30)
+    values = model.build_upload().get_prototypes()[0, :12]
+    assert 0 < values.min() < values.max() < 0.1
 
 
 def test_noise_cannot_be_projected_out_of_a_wide_embedding():

@@ -1,0 +1,104 @@
+# Noise that needs no sample identity
+
+## Problem
+
+[The first noise](sample-noise.md) was one term for each sample. Its seed had rules for guessable, frequent and narrow rows,
+and its scale had one for quantized rows. Eight tests showed inputs that the rules left exposed, four of them worse than in 0.3.1.
+The cause was that one term had three jobs with opposite needs. To survive a deletion it must follow from the row. To resist
+guessing it must not. To leave a frequent row unbiased it must change with each occurrence.
+
+## Design
+
+Each job has its own term, and every input gets all of them. No seed has a key or a time.
+
+| Term | Seed | Why it holds |
+|---|---|---|
+| Row, variance 1/4 | The row's digest, without a secret | The same row has the same noise in any block and state, so no number of uploads averages it. It counts once in a block, so one row has at most a third of a class's noise, which bounds the bias by 0.29 deviations |
+| Weights 1.25, 1.25, 0.5 | The block's digests | This noise lies in the plane of the block's rows, so it is in every subspace that contains them, whatever the correlations or the encoder. A block still has one set of weights |
+| Prototype, variance 1/8 | The secret, all blocks and the scale | The noise of the sum of `n` samples has the variance `n / 8`, and is new in each upload. The information in `k` growing uploads is a harmonic sum, of order `log k`. A factor that grows with the resets does the same for them |
+
+Two additions cover degenerate blocks. Equal samples of a block add a term that grows with their number of pairs. A feature
+without spread in its class borrows a step from the other classes or features.
+
+The weights apply to the noisy rows. The [earlier correlated noise](sample-noise.md#correlated-features) applied to the exact ones, so
+35 blocks of 7 samples separated each row from its noise, and left the error 0.20. It is now 0.56.
+
+## Results
+
+`python -m benchmarks.upload_privacy`, with 8 seeds. Each cell has the errors of 0.3.1, the first noise and this design, in
+standard deviations. A dash marks a replay that is not published, which leaves the 0.85 to 0.91 of one block. The estimator has no prior,
+so an error can exceed 1.
+
+| | 64 floats | 32 integers | 3 integers | Common factor | The same, integers | 8 floats in 512 |
+|---|---|---|---|---|---|---|
+| 4 deletions | 0, 0.61, 0.93 | 0, 0.82, 0.83 | 0, 0.73, 0.97 | 0, 0.08, 0.63 | 0, 0.22, 0.49 | 0, 0.09, 0.54 |
+| 100 deletions | 0, 0.61, 0.93 | 0, 0.16, 0.71 | 0, 0.16, 0.85 | 0, 0.08, 0.63 | 0, 0.04, 0.52 | 0, 0.09, 0.54 |
+| 35 deletions, 7 rows | 0, 0.55, 0.56 | 0, 0.29, 0.54 | 0, 0.29, 0.62 | 0, 0.06, 0.19 | 0, 0.06, 0.21 | 0, 0.07, 0.20 |
+| 100 deletions, rerounded | 0, 0.18, 0.22 | 0, 0.17, 0.22 | 0, 0.16, 0.20 | 0, 0.02, 0.09 | 0, 0.03, 0.12 | 0, 0.02, 0.13 |
+| 100 resets, rerounded | 0.18, 0.18, 0.54 | 0.17, 0.17, 0.52 | 0.15, 0.16, 0.45 | 0.02, 0.02, 0.12 | 0.03, 0.03, 0.17 | 0.02, 0.02, 0.18 |
+| 100 replays | – | –, 0.58, 1.02 | –, 0.14, 1.27 | – | –, 0.24, 0.55 | – |
+| 100 replays in runs | – | –, 0.63, 0.75 | –, 0.15, 0.84 | – | –, 0.32, 0.59 | – |
+| 100 replays, held row | – | –, 0.53, 1.52 | –, 0.16, 1.45 | – | –, 0.13, 0.51 | – |
+| 100 replays, rerounded | 0, 0.18, 0.82 | 0.20, 0.38, 0.91 | 0.03, 0.30, 1.00 | 0, 0.02, 0.17 | 0.24, 0.26, 0.40 | 0.34, 0.37, 0.39 |
+
+Replayed integer rows with a common factor are still known better than in 0.3.1. That version published no repeated row,
+which [biased its prototypes](sample-keys.md).
+
+The row's noise has no secret, so we also tried every block of small integer rows against one upload, and took the likeliest.
+It was right in 11%, 19% and 2% of 400 trials, for 3 features of 3 values, 5 of 2, and 2 of 6. The exact mean gives 10%, 18% and 3%.
+
+## Cost
+
+The total variance rose from 1/3 to about 1/2 of the sampling variance, so `is_copy` now has the threshold 0.8. MAE of `peer`, with
+the first noise and with this one. The generated fleets have seed 401, or 12 seeds for `six_sites`.
+
+| | `motion` | `latent` | `multipath` |
+|---|---|---|---|
+| `six_sites` | 1.838, 1.838 | 0.517, 0.517 | 0.763, 0.765 |
+| `few_samples` | 2.089, 2.083 | 0.589, 0.589 | 0.785, 0.785 |
+| `deployment` | 1.865, 1.888 | 1.054, 1.030 | 1.128, 1.146 |
+
+On 72 Wi-CaL site-days, the MAE of occupied rows went from 1.580 to 1.600 without labels, and from 1.098 to 1.100 with 30.
+
+The noise left in a prototype of 600 samples, in standard deviations, is larger where few rows make up a class:
+
+| | 8 floats | 8 integers | 2 integers | 1 integer | 8 sparse counts | 70% rows of zeros |
+|---|---|---|---|---|---|---|
+| First noise | 0.02 | 0.02 | 0.02 | 0.08 | 0.20 | 0.15 |
+| Now | 0.03 | 0.03 | 0.07 | 0.18 | 0.10 | 0.18 |
+
+## Other options
+
+Only the first was built. The terms were not measured one at a time.
+
+| Option | Why not |
+|---|---|
+| Weights 1.2, 1.2, 0.6 | The common factor had the error 0.41 on average, but 0.33 for some rows |
+| A secret from the token or the machine's identifier | The cluster knows the token. Containers lack the identifier, or share it |
+| Round each row to a grid of twice the spread | It survives other rounding, but all zeros of a sparse feature get one error, and the errors of correlated features average out |
+| New weights in each upload | Several weightings of one block split it, and so would give up the guarantee for corrections and resets |
+| Noise in a custom encoder's input, as the difference of the outputs for `x + n` and `x - n` | It would keep the error of a wide embedding near 0.5 in any number of blocks. It triples the encoding, and feeds the encoder values outside its domain |
+
+## What no design can hide
+
+**Other values after deletions.** A new state sees three rows and nothing else. If their prototype is unbiased, its average over
+fresh noise tends to their mean, and four such means give four rows. Noise that follows from the rows is not fresh, but it must then be
+equal for rows that differ by a rounding. Three rows have no scale by which a site could tell a rounding from a real difference, other than
+their own spread. So it must be a continuous or piecewise constant function of them, and without a secret the observer knows that function.
+A continuous one can be inverted, and a piecewise constant one is the biased grid above.
+
+**Guessable rows after deletions.** Whatever survives a deletion is a known function of the rows. Unlimited deletions show
+that function's value, and an observer compares it with that of every possible block. Only equal values for several
+blocks can hide one, and four overlapping blocks resolve equal means.
+
+**Correlated features in many blocks.** Let the rows lie in `r` of `D` dimensions, which the observer knows. Three rows show the site only
+their plane. Of noise outside that plane, the observer's projection keeps the share `r / D` on average. Noise within it moves the
+prototype within the plane. The planes of the blocks that share a sample meet only in that sample, so no such noise is
+the same in all of them. Each further block is a new equation, and the error falls to `sqrt(r / D)` of the row's noise.
+
+**The step of a constant feature.** Three rows whose feature is 0 have the same bytes whether its other values are 0.01 or 100. Noise
+that hides the second swamps the first.
+
+`test_upload_privacy.py` asserts the errors that remain in the first and third case, and the step that is used in the last.
+
+A removed column changes the digests, so a block then gets other weights and noise once. That was not measured.
