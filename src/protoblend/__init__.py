@@ -7,7 +7,7 @@ dependency. Only `aggregate` needs one (Numba).
 import importlib.util
 from typing import TYPE_CHECKING
 
-__version__ = "0.4.0"
+from protoblend.version import __version__ as __version__
 
 if TYPE_CHECKING:
     from protoblend.aggregation import aggregate as aggregate
@@ -31,6 +31,7 @@ if TYPE_CHECKING:
     from protoblend.site.errors import RequestRefusedError as RequestRefusedError
     from protoblend.site.errors import SiteError as SiteError
     from protoblend.site.errors import StateError as StateError
+    from protoblend.site.joining import JoinToken as JoinToken
     from protoblend.site.model import SiteModel as SiteModel
     from protoblend.site.site import Site as Site
 else:
@@ -50,6 +51,7 @@ else:
             "SiteError",
             "StateError",
         ],
+        "site.joining": ["JoinToken"],
         "site.model": ["SiteModel"],
         "site.client.outcomes": ["Acknowledged", "Discarded", "RoundResult"],
         "site.site": ["Site"],

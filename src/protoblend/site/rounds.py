@@ -5,7 +5,8 @@ import contextlib
 import logging
 import random
 import time
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import msgspec
 
@@ -13,14 +14,28 @@ from protoblend.protocol.blends import Blend, request_compact_blend
 from protoblend.protocol.limits import MAX_TAG_COUNT
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.score_updates import keep_published_scores
+from protoblend.protocol.site_health import format_agent_tag
+from protoblend.protocol.site_settings import SiteConfiguration
 from protoblend.protocol.spaces import SpaceDefinition
-from protoblend.protocol.uploads import MODE_TAG, REQUESTS_TAG, STATUS_TAG, Upload, create_upload
+from protoblend.protocol.uploads import (
+    AGENT_TAG,
+    MODE_TAG,
+    REQUESTS_TAG,
+    STATUS_TAG,
+    Upload,
+    create_upload,
+)
 from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
 from protoblend.site.client.outcomes import RoundResult
 from protoblend.site.client.tokens import TokenSource, read_token
 from protoblend.site.errors import AuthenticationError, ClusterUnavailableError, SiteError
+from protoblend.site.joining import Joiner
+from protoblend.site.options import SiteOptions
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.upload_budget import defer_minor_changes
+from protoblend.version import __version__
+
+_Result = TypeVar("_Result")
 
 NO_DATA_STATUS = "no_data"
 # After a failure that needs an operator, such as a revoked token.
@@ -41,29 +56,41 @@ class RoundRunner:
         client: AsyncSiteClient,
         token: TokenSource,
         state: SavedModel,
-        tags: Mapping[str, str],
+        start_options: SiteOptions,
     ) -> None:
         self._client = client
         self._token = token
         self._state = state
-        self._tags = tags
-        # For each definition's key, the schedule's `restore_count` when the cluster confirmed it.
-        self._confirmations: dict[str, int] = {}
+        self._start_options = start_options
+        with state.change_store() as store:
+            self.options = start_options.apply_settings(store, store.settings.central)
+        if state.settings.node_urls:
+            client.ranking.import_urls(*state.settings.node_urls)
+        # For each definition's key, the `_definitions_version` at which the cluster confirmed it.
+        self._confirmations: dict[str, object] = {}
         # Whether the cluster stores space definitions.
         self._has_definitions = True
         self._may_have_missed_blend = True
         self.is_sensor_silent = False
 
+    async def fetch_blend(self, timeout_seconds: float) -> Blend | None:
+        return await self._run_call(self._client.fetch_blend, timeout_seconds)
+
     async def send_upload(self, timeout_seconds: float, *, is_periodic: bool = False) -> Receipt:
+        return await self._run_call(
+            lambda seconds: self._send_upload(seconds, is_periodic), timeout_seconds
+        )
+
+    async def _send_upload(self, timeout_seconds: float, is_periodic: bool) -> Receipt:
         self._may_have_missed_blend = True
         deadline = time.monotonic() + timeout_seconds
         while True:
-            restore_count = self._client.schedule.restore_count
+            version = self._definitions_version
             await self._confirm_space(deadline)
             receipt = await self._client.send_upload(
                 lambda: self._build_upload(is_periodic), deadline - time.monotonic()
             )
-            if restore_count == self._client.schedule.restore_count:
+            if version == self._definitions_version:
                 return receipt
 
     async def run_round(self, timeout_seconds: float) -> RoundResult:
@@ -85,27 +112,57 @@ class RoundRunner:
                     if not isinstance(error, ClusterUnavailableError):
                         await self._wait_for_new_token(token)
 
+    async def _run_call(
+        self, call: Callable[[float], Awaitable[_Result]], timeout_seconds: float
+    ) -> _Result:
+        """Pass `call` what a join leaves of the timeout, and apply what the nodes have answered."""
+        deadline = time.monotonic() + timeout_seconds
+        try:
+            if isinstance(self._token, Joiner):
+                return await self._token.run_call(self._client, call, deadline)
+            return await call(timeout_seconds)
+        finally:
+            self._apply_configuration()
+
+    def _apply_configuration(self) -> None:
+        configuration, saved = self._client.schedule.configuration, self._state.settings
+        # The next save includes them.
+        saved.node_urls = self._client.ranking.export_urls()
+        if configuration and configuration.settings != saved.central:
+            with self._state.change_store() as store, self._state.lock_model() as model:
+                self.options = self._start_options.apply_settings(store, configuration.settings)
+                model.fit()
+            _logger.info("new settings: tags %r, mode %s, capacity %s", *self.options)
+
+    @property
+    def _definitions_version(self) -> tuple[int, int, tuple[str, ...]]:
+        """Changes after a restore, which can lose definitions, and when an admin replaces one."""
+        schedule = self._client.schedule
+        known = schedule.configuration or SiteConfiguration()
+        return schedule.restore_count, known.definition_revision, known.requested_definitions
+
     async def _confirm_space(self, deadline: float) -> None:
-        """Ask once in each run, and again after a restore, which can lose definitions."""
         while proposal := self._find_unconfirmed_definition():
-            restore_count = self._client.schedule.restore_count
+            version = self._definitions_version
             response = await self._client.define_space(proposal, deadline - time.monotonic())
             self._has_definitions = response is not None
             if response is None:
                 return
             await asyncio.to_thread(self._state.set_definition, proposal.key, response.value)
-            self._confirmations[proposal.key] = restore_count
+            self._confirmations[proposal.key] = version
 
     def _find_unconfirmed_definition(self) -> SpaceDefinition | None:
-        for definition in self._state.list_definitions():
-            if self._confirmations.get(definition.key) != self._client.schedule.restore_count:
+        *_, requested_keys = version = self._definitions_version
+        for definition in self._state.list_definitions(requested_keys):
+            if self._confirmations.get(definition.key) != version:
                 return definition
         return None
 
     def _build_upload(self, is_periodic: bool) -> Upload:
-        upload = self._state.build_upload(self._tags)
+        self._apply_configuration()
+        upload = self._state.build_upload(self.options.tags)
         if self._has_definitions and self._find_unconfirmed_definition():
-            # The features have changed since `_confirm_space`, or the cluster was restored.
+            # The features have changed since `_confirm_space`, or the definitions may have.
             return create_upload(upload.space, [], [], [], upload.tags)
         upload = keep_published_scores(upload, self._state.comparable_upload)
         if is_periodic and not self._state.has_unsent_corrections:
@@ -116,15 +173,16 @@ class RoundRunner:
         if self._client.schedule.has_conflicting_upload:
             upload = msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
         upload = request_compact_blend(upload, self._client.last_blend)
-        if len(upload.tags) < MAX_TAG_COUNT and (count := self._state.count_open_requests()):
-            tags = dict(sorted((upload.tags | {REQUESTS_TAG: str(count)}).items()))
-            upload = msgspec.structs.replace(upload, tags=tags)
-        return upload
+        reports = [(AGENT_TAG, format_agent_tag(__version__, self._state.settings.central))]
+        if count := self._state.count_open_requests():
+            reports.append((REQUESTS_TAG, str(count)))
+        tags = upload.tags | dict(reports[: MAX_TAG_COUNT - len(upload.tags)])
+        return msgspec.structs.replace(upload, tags=dict(sorted(tags.items())))
 
     async def _fetch_missed_blend(self, timeout_seconds: float) -> None:
         if self._may_have_missed_blend:
             # Offline, this raises, and the blend is fetched once the site is online again.
-            current = await self._client.get_current_round(timeout_seconds)
+            current = await self._run_call(self._client.get_current_round, timeout_seconds)
             limit_seconds = max(_POLL_INTERVAL_SECONDS, current.seconds_until_close / 2)
             try:
                 await self._client.fetch_blend(min(MISSED_BLEND_TIMEOUT_SECONDS, limit_seconds))
@@ -150,7 +208,7 @@ class RoundRunner:
         while True:
             # Random delays keep a fleet's requests away from the delivery of its blends.
             await asyncio.sleep(random.uniform(0, _POLL_INTERVAL_SECONDS))
-            current = await self._client.get_current_round()
+            current = await self._run_call(self._client.get_current_round, DEFAULT_TIMEOUT_SECONDS)
             if current.round != round_number or poll.done():
                 break
             await asyncio.wait([poll], timeout=current.seconds_until_close + _POLL_INTERVAL_SECONDS)

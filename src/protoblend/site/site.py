@@ -20,6 +20,7 @@ from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer
 from protoblend.site.encoder import FeatureEncoder, convert_features
 from protoblend.site.errors import raise_problems_as_value_errors
+from protoblend.site.joining import Joiner, JoinToken
 from protoblend.site.label_requests import LabelRequest
 from protoblend.site.labels import (
     DEFAULT_MAX_HOLD_SECONDS,
@@ -30,6 +31,7 @@ from protoblend.site.labels import (
 from protoblend.site.model import CountEstimates, SiteModel
 from protoblend.site.model.sample_keys import SampleIds
 from protoblend.site.onnx_encoder import load_encoder
+from protoblend.site.options import SiteOptions
 from protoblend.site.rounds import RoundRunner
 from protoblend.site.state.maintenance import run_maintenance
 from protoblend.site.state.migration import remove_learned_rows
@@ -60,6 +62,9 @@ class Site:
     unless the encoder is trained. `renamed_features` maps saved names to their new ones. See
     `AsyncSiteClient` for the other parameters.
 
+    With a `JoinToken` as `token`, the site enrolls itself once. The cluster's settings for the site
+    win over `tags`, `mode` and `capacity`.
+
     The methods that adapt to rows also record them for `add_labels`. Their `times` are Unix
     seconds, by default the present; a row whose time is NaN is not recorded.
     """
@@ -67,7 +72,7 @@ class Site:
     def __init__(
         self,
         site_id: str,
-        token: TokenSource,
+        token: TokenSource | JoinToken,
         urls: str | Sequence[str],
         *,
         ca: CertificateAuthority,
@@ -108,21 +113,20 @@ class Site:
                 self._store.rename_features(renamed_features or {}, feature_names)
                 self._store.set_feature_names(feature_names)
             self._store.set_encoder(encoder)
-            self._store.drop_foreign_blends(tags)
             self._state = SavedModel(self._store)
             with self._state.lock_model() as model:
-                model.mode, model.capacity = mode, capacity
                 model.shares_unlabelled_mean = shares_unlabelled_mean
+            if isinstance(token, JoinToken):
+                token = Joiner(site_id, token, self.state_directory)
             self._client = AsyncSiteClient(
                 site_id, token, urls, ca=ca, state_path=self._state, observer=observer, proxy=proxy
             )
-            # Saving now repairs a damaged copy, and reports a disk that cannot be written.
-            with self._state.change_store():
-                pass
+            # It saves, which repairs a damaged copy and reports a disk that cannot be written.
+            options = SiteOptions(tags, mode, capacity)
+            self._rounds = RoundRunner(self._client, token, self._state, options)
         except BaseException:
             self._store.close()
             raise
-        self._rounds = RoundRunner(self._client, token, self._state, tags)
         self._background_rounds: Future[None] | None = None
         self._active_warnings: set[str] = set()
         self._loop = BackgroundLoop()
@@ -138,6 +142,11 @@ class Site:
         """The space of the site's uploads. The cluster may assign another before the first one."""
         with self._state.lock_model() as model:
             return model.encoder.space
+
+    @property
+    def options(self) -> SiteOptions:
+        """The `tags`, `mode` and `capacity` in use, with the cluster's settings applied."""
+        return self._rounds.options
 
     @property
     def can_predict(self) -> bool:
@@ -274,7 +283,7 @@ class Site:
 
         Like `run_round`, raises `StateError` if the blend cannot replace an older one on disk.
         """
-        blend = self._loop.run(self._client.fetch_blend(timeout_seconds))
+        blend = self._loop.run(self._rounds.fetch_blend(timeout_seconds))
         if self._is_ahead_of_disk(blend):
             self.save()
         return blend

@@ -85,6 +85,7 @@ async def test_model_is_saved_before_its_upload_is_sent(cluster, create_site, tm
     with pytest.raises(ClusterUnavailableError):
         await asyncio.to_thread(site.send_upload, 1)
     saved_upload = load_saved_model(tmp_path).build_upload()
+    del cluster.uploads[1, 1].tags["protoblend.agent"]
     assert request_compact_blend(saved_upload, None) == cluster.uploads[1, 1]
 
 

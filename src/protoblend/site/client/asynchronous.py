@@ -9,6 +9,7 @@ from typing import Self
 from protoblend.protocol import uploads
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.identifiers import validate_identifier
+from protoblend.protocol.joins import JoinRequest
 from protoblend.protocol.messages import CurrentRound, Receipt
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import Upload
@@ -16,7 +17,11 @@ from protoblend.site.client.connections import ConnectionOpener
 from protoblend.site.client.failover import Dispatcher
 from protoblend.site.client.outcomes import Acknowledged, Discarded, RoundResult
 from protoblend.site.client.polling import BlendPoll
-from protoblend.site.client.requests import build_blend_request, build_definition_request
+from protoblend.site.client.requests import (
+    build_blend_request,
+    build_definition_request,
+    build_join_request,
+)
 from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.schedule import RoundSchedule
 from protoblend.site.client.state import ClientStorage, SiteState
@@ -67,7 +72,8 @@ class AsyncSiteClient:
         self.site_id = site_id
         cutoff_times: dict[str, int] = {}
         transport = Transport(site_id, token, ca, observer, proxy, cutoff_times)
-        self._dispatcher = Dispatcher(transport, NodeRanking(urls))
+        self.ranking = NodeRanking(urls)
+        self._dispatcher = Dispatcher(transport, self.ranking)
         # `Site` passes its own storage. Its uploads mostly repeat, so it sends deltas.
         sends_deltas |= isinstance(state_path, ClientStorage)
         self._state_file: StateFile | None = None
@@ -97,10 +103,15 @@ class AsyncSiteClient:
         async with self._dispatcher.limit_duration("open round", timeout_seconds):
             return await self.schedule.fetch_current_round()
 
+    async def join_cluster(self, request: JoinRequest, timeout_seconds: float) -> int:
+        """Return the generation of the site's token. The client's token must be a join token."""
+        async with self._dispatcher.limit_duration("answer to the join", timeout_seconds):
+            return await self._dispatcher.send_request(build_join_request(self.site_id, request))
+
     async def define_space(
         self, proposal: SpaceDefinition, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> SpaceDefinition | None:
-        """Return the first definition that any site proposed, or None below feature level 3."""
+        """Return the definition that is in force, or None below feature level 3."""
         request = build_definition_request(self.site_id, proposal)
         async with self._dispatcher.limit_duration("space definition", timeout_seconds):
             return await self._dispatcher.send_request(request)

@@ -10,6 +10,7 @@ import msgspec
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.errors import ErrorCode, Problem, decode_problem
+from protoblend.protocol.joins import JoinRequest, JoinResponse
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
     RETRY_HERE_HEADER,
@@ -182,6 +183,14 @@ def build_definition_request(
 
     path = f"/v1/sites/{site_id}/space-definition"
     return Request("definition", path, 15.0, parse_response, msgspec.msgpack.encode(proposal))
+
+
+def build_join_request(site_id: str, message: JoinRequest) -> Request[int]:
+    def parse_response(attempt: Attempt) -> int:
+        return _decode_body(attempt, JoinResponse).generation
+
+    body = msgspec.msgpack.encode(message)
+    return Request("join", f"/v1/joins/{site_id}", 15.0, parse_response, body)
 
 
 def is_delta_refused(attempt: Attempt) -> bool:

@@ -35,6 +35,8 @@ class NodeRanking:
         # Sites that share a configuration must not all start with the same node.
         random.shuffle(self._configured_urls)
         self.owner_urls: list[str] = []
+        # The owners of an earlier run. They rank last, in case every configured node is gone.
+        self._saved_urls: list[str] = []
         self._failed_at: dict[str, float] = {}
         # Unlike `_failed_at`, these stay when the node answers again.
         self._latest_failure_times: dict[str, float] = {}
@@ -42,8 +44,18 @@ class NodeRanking:
         self._answered_at: dict[str, float] = {}
 
     def rank_nodes(self) -> list[str]:
-        urls = dict.fromkeys(self.owner_urls + self._configured_urls)
+        urls = dict.fromkeys(self.owner_urls + self._configured_urls + self._saved_urls)
         return sorted(urls, key=lambda url: (self.is_suspect(url), not self.is_connected(url)))
+
+    def export_urls(self) -> tuple[list[str], list[str]]:
+        """Return the configured URLs, and the other ones that a restart should know."""
+        learned_urls = set(self.owner_urls or self._saved_urls) - set(self._configured_urls)
+        return sorted(self._configured_urls), sorted(learned_urls)
+
+    def import_urls(self, configured_urls: list[str], learned_urls: list[str]) -> None:
+        """With other configured URLs, the site may have moved to another cluster."""
+        if configured_urls == sorted(self._configured_urls):
+            self._saved_urls = learned_urls
 
     def is_suspect(self, url: str) -> bool:
         return time.monotonic() - self._failed_at.get(url, -math.inf) < SUSPECT_SECONDS

@@ -3,6 +3,7 @@
 import time
 
 from protoblend.protocol.messages import CurrentRound
+from protoblend.protocol.site_settings import SiteConfiguration
 from protoblend.site.client.failover import Dispatcher
 from protoblend.site.client.requests import Watch, build_round_request
 from protoblend.site.client.state import SiteState
@@ -17,6 +18,8 @@ class RoundSchedule:
         self.restore_count = 0
         # How long the previous round's blends took.
         self.expected_blend_seconds = 0.0
+        # None until a node of feature level 5 has answered.
+        self.configuration: SiteConfiguration | None = None
         self._highest_round = 0
         self._dispatcher = dispatcher
         self._state = state
@@ -62,6 +65,7 @@ class RoundSchedule:
         if current.round >= self._round:
             self._round, self._algorithm_version = current.round, current.algorithm_version
             self._close_time = time.monotonic() + current.seconds_until_close
+            self.configuration = current.configuration or self.configuration
         # A node that has just restarted reports 0.
         self.expected_blend_seconds = current.expected_blend_seconds or self.expected_blend_seconds
         return current

@@ -11,6 +11,7 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
+from protoblend.protocol import site_settings
 from protoblend.protocol.blends import Blend, FleetDeviations
 from protoblend.protocol.uploads import Upload
 from protoblend.site import spaces
@@ -57,6 +58,10 @@ class SiteSettings(msgspec.Struct):
     # Whether the agent has checked the first rows of the columns that it chose for a new site.
     # "none" for a site of the SDK or from before 0.4.0, whose agent only warns about ambiguities.
     column_check: Literal["none", "pending", "passed"] = "none"
+    # The newest settings from the cluster, which win over the start options.
+    central: site_settings.SiteSettings = site_settings.SiteSettings()
+    # The configured node URLs, and the others that those nodes have named.
+    node_urls: tuple[list[str], list[str]] | None = None
 
 
 class SiteContent:

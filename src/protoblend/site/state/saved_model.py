@@ -7,7 +7,7 @@ publish the same block with one sample replaced.
 import contextlib
 import logging
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 
 import msgspec
 
@@ -20,6 +20,7 @@ from protoblend.site.client.state import Outbox
 from protoblend.site.errors import StateError
 from protoblend.site.labels import LabelPeriods, LabelResult
 from protoblend.site.model import SiteModel
+from protoblend.site.state.content import SiteSettings
 from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.open_requests import (
     OpenRequestCounter,
@@ -116,6 +117,10 @@ class SavedModel:
             store.row_history.sync_rows()
 
     @property
+    def settings(self) -> SiteSettings:
+        return self._store.settings
+
+    @property
     def comparable_upload(self) -> Upload | None:
         return self._store.comparable_upload
 
@@ -124,9 +129,9 @@ class SavedModel:
         """Whether a label may have changed between `comparable_upload` and the last built one."""
         return self._built_corrections != self._sent_corrections
 
-    def list_definitions(self) -> list[SpaceDefinition]:
+    def list_definitions(self, requested_keys: Collection[str] = ()) -> list[SpaceDefinition]:
         with self._model_lock:
-            return self._store.list_definitions()
+            return self._store.list_definitions(requested_keys)
 
     def set_definition(self, key: str, value: str) -> None:
         with self.change_store() as store:

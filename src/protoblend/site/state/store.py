@@ -7,7 +7,7 @@ import contextlib
 import logging
 import os
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import Self
@@ -192,9 +192,14 @@ class SiteStore(SiteContent):
         except ValueError as error:
             raise StateError(f"cannot use the model in {self.directory}: {error}") from error
 
-    def list_definitions(self) -> list[SpaceDefinition]:
-        """Return the definitions that the site's space rests on."""
-        return self._plan_space(self.encoder)[1]
+    def list_definitions(self, requested_keys: Collection[str] = ()) -> list[SpaceDefinition]:
+        """Return the definitions that the space rests on, and the site's own for those keys."""
+        definitions = self._plan_space(self.encoder)[1]
+        if requested_keys:
+            own = spaces.plan_space(self.encoder, self.settings.feature_names, {})[1]
+            requested = {item.key: item for item in own if item.key in requested_keys}
+            return [requested.get(item.key, item) for item in definitions]
+        return definitions
 
     def set_definition(self, key: str, value: str) -> None:
         self.settings.definitions[key] = value
@@ -225,7 +230,8 @@ class SiteStore(SiteContent):
         """Forget the site id and the rounds and, unless `keeps_labels`, all but the encoder."""
         self.outbox = Outbox(cutoff_times=self.outbox.cutoff_times)
         self.upload = self.blend = None
-        self.settings.site_id = None
+        self.settings.site_id, self.settings.node_urls = None, None
+        self.settings.central = SiteSettings().central
         if not keeps_labels:
             if self.model:
                 self.replace_model(self.model.create_successor(self.encoder))

@@ -1,0 +1,178 @@
+"""`Site` objects that join, take settings and follow a replaced definition, on real nodes."""
+
+import contextlib
+import errno
+import itertools
+import os
+
+import pytest
+
+from protoblend import AuthenticationError, JoinToken, Site, StateError, create_encoder
+from protoblend.config.cluster import load_cluster
+from protoblend.site.joining import IDENTITY_FILE
+from tests.support.agent_rows import FEATURE_COUNT, draw_features
+from tests.support.api_client import ApiClient
+from tests.support.cluster import run_cli, run_cli_json
+
+LABELS = [0, 1, 2, 3] * 6
+NAMES = [f"feature_{index}" for index in range(FEATURE_COUNT)]
+
+
+@pytest.fixture(scope="module")
+def api(embedded_cluster):
+    return ApiClient(embedded_cluster.cluster)
+
+
+@pytest.fixture
+def token(api, monkeypatch):
+    monkeypatch.setenv("PROTOBLEND_CLUSTER", str(api.cluster.directory))
+    return run_cli_json("sites", "join-token", "create", "--uses", "9")
+
+
+@pytest.fixture
+def open_site(api, token, tmp_path):
+    def open_with(site_id, cluster=api.cluster, **options):
+        options = {"encoder": create_encoder(FEATURE_COUNT), "feature_names": NAMES} | options
+        options |= {"ca": cluster.ca_path, "state_directory": tmp_path / site_id}
+        return Site(
+            site_id, JoinToken(token["token"]), options.pop("urls", cluster.urls), **options
+        )
+
+    return open_with
+
+
+def get_use_count(api, token):
+    tokens = api.call_admin("GET", "/v1/admin/join-tokens")
+    return next(item["use_count"] for item in tokens if item["token_id"] == token["token_id"])
+
+
+def run_round(api, *sites):
+    for site in sites:
+        site.send_upload()
+    api.close_round()
+    return [site.fetch_blend() for site in sites]
+
+
+def test_a_failure_of_any_write_of_a_join_costs_no_use(api, token, open_site, monkeypatch):
+    def fail_call(function, failing_index, indices):
+        def call_function(*arguments):
+            if next(indices) == failing_index:
+                raise OSError(errno.EIO, "injected")
+            return function(*arguments)
+
+        return call_function
+
+    for index in range(6):
+        with open_site(f"faulty-{index}") as site, monkeypatch.context() as patch:
+            indices = itertools.count()
+            for name in ("fsync", "replace"):
+                patch.setattr(os, name, fail_call(getattr(os, name), index, indices))
+            if index < 3:
+                with pytest.raises(StateError, match="cannot join"):
+                    site.fetch_blend()
+                assert get_use_count(api, token) == index
+            else:
+                site.fetch_blend()
+        with open_site(f"faulty-{index}") as site:
+            site.send_upload()
+        assert get_use_count(api, token) == index + 1
+
+
+def test_a_reset_keeps_the_identity_and_a_deleted_site_stays_out(api, token, open_site, tmp_path):
+    with open_site("moved") as site:
+        site.send_upload()
+    assert (tmp_path / "moved" / IDENTITY_FILE).stat().st_mode & 0o777 == 0o600
+    run_cli("site", "reset", "--state", tmp_path / "moved")
+    with open_site("moved") as site:
+        site.send_upload()
+        run_cli("sites", "delete", "moved")
+        with pytest.raises(AuthenticationError, match="was revoked, rotated or deleted"):
+            site.send_upload()
+    assert get_use_count(api, token) == 1
+    (tmp_path / "moved" / IDENTITY_FILE).write_text("{")
+    with open_site("moved") as replacement:
+        replacement.send_upload()
+
+
+def test_settings_change_the_peers_and_unset_returns_to_the_start_options(api, open_site):
+    with contextlib.ExitStack() as stack:
+        peers = []
+        for index in range(8):
+            room_type, labels = ("bus", LABELS) if index % 2 else ("shop", [0, 7] * 6)
+            peers.append(
+                stack.enter_context(open_site(f"peer-{index}", tags={"room_type": room_type}))
+            )
+            peers[-1].add_samples(draw_features(labels, index) + 50 * (room_type == "shop"), labels)
+        tags = {"room_type": "shop", "floor": "1"}
+        new = stack.enter_context(open_site("new", tags=tags, capacity=9))
+        assert run_round(api, new, *peers)[0].classes == (0, 7)
+        run_cli("sites", "configure", "new", "--tag", "room_type=bus", "--capacity", "2")
+        assert run_round(api, new, *peers)[0].classes == (0, 1, 2, 3)
+        assert new.options == ({"room_type": "bus", "floor": "1"}, "sharing", 2)
+        assert new.predict(draw_features([3], 3)).tolist() == [2]
+        run_cli("sites", "configure", "new", "--unset", "room_type", "--unset", "capacity")
+        assert run_round(api, new, *peers)[0].classes == (0, 7)
+        assert new.options == ({"room_type": "shop", "floor": "1"}, "sharing", 9)
+
+
+def test_running_sites_follow_a_replaced_definition_from_one_round_on(api, open_site):
+    encoder = create_encoder(3)
+    with (
+        open_site("wrong", encoder=encoder, feature_names=["a", "b", "typo"]) as wrong,
+        open_site("right", encoder=encoder, feature_names=["a", "b", "c"]) as right,
+        open_site("other", encoder=encoder, feature_names=["c", "b", "a"]) as other,
+    ):
+        before = [blend.space for blend in run_round(api, wrong, right, other)]
+        assert before[0] == encoder.space != before[1] == before[2]
+        run_cli("spaces", "replace", encoder.space, "--from-site", "right")
+        assert [blend.space for blend in run_round(api, wrong, right, other)] == before
+        after = [blend.space for blend in run_round(api, wrong, right, other)]
+        assert after[0] != encoder.space == after[1] == after[2]
+    rows = [item for item in run_cli_json("spaces", "list") if item["space"] == encoder.space]
+    assert {(item["site_id"], item["next_site_id"]) for item in rows} == {("right", None)}
+
+
+def test_a_restarted_site_reaches_the_nodes_that_it_has_learned_of(start_cluster, tmp_path):
+    local = start_cluster(3)
+    cluster, token = (
+        local.cluster,
+        run_cli_json("sites", "enroll", "a", "--cluster", local.cluster.directory)["a"],
+    )
+    options = {"ca": cluster.ca_path, "encoder": create_encoder(3), "state_directory": tmp_path}
+    with Site("a", token, cluster.urls[:1], **options) as site:
+        site.send_upload()
+    local.kill_node(cluster.nodes[0].name)
+    with Site("a", token, cluster.urls[:1], **options) as site:
+        assert site.send_upload().site_id == "a"
+
+
+@pytest.mark.parametrize("has_old_disks", [False, True])
+def test_a_restore_keeps_settings_and_join_tokens_and_a_lost_site_joins_again(
+    start_cluster, new_directory, tmp_path, has_old_disks
+):
+    def open_site(cluster, site_id):
+        options = {"encoder": create_encoder(3), "state_directory": tmp_path / site_id}
+        return Site(site_id, JoinToken(kept["token"]), cluster.urls, ca=cluster.ca_path, **options)
+
+    local = start_cluster(1)
+    option = "--cluster", local.directory
+    kept, revoked = (
+        run_cli_json("sites", "join-token", "create", "--uses", 5, *option) for _ in "ab"
+    )
+    with open_site(local.cluster, "early") as site:
+        site.send_upload()
+    run_cli("sites", "configure", "early", "--capacity", 7, *option)
+    run_cli("backup", tmp_path / "backup", *option)
+    run_cli("sites", "join-token", "revoke", revoked["token_id"], *option)
+    with open_site(local.cluster, "late") as site:
+        site.send_upload()
+    local.stop()
+    options = option if has_old_disks else ["--trust-backup-tokens"]
+    run_cli("restore", tmp_path / "backup", new_directory, "--nodes", 1, *options)
+    for site_id, capacity in (("early", 7), ("late", None)):
+        with open_site(load_cluster(new_directory), site_id) as site:
+            site.send_upload()
+            assert site.options.capacity == capacity
+    tokens = run_cli_json("sites", "join-token", "list", "--cluster", new_directory)
+    expected = {kept["token_id"]: 2}
+    assert {item["token_id"]: item["use_count"] for item in tokens} == expected
