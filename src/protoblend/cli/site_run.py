@@ -46,6 +46,13 @@ def run_site(
         Path | None,
         typer.Option(help=f"The site's token, read for every request. Default: ${TOKEN_VARIABLE}."),
     ] = None,
+    join_token_file: Annotated[
+        Path | None,
+        typer.Option(
+            envvar="PROTOBLEND_JOIN_TOKEN_FILE",
+            help="A join token, with which the device enrolls itself unless it has a site token.",
+        ),
+    ] = None,
     encoder_path: Annotated[
         Path | None,
         typer.Option(
@@ -121,13 +128,23 @@ def run_site(
     from protoblend.site.agent.output_writer import OutputWriter, StalledLogFilter
     from protoblend.site.agent.processor import RowProcessor
     from protoblend.site.agent.runner import handle_sigterm, run_agent, wait_for_header
+    from protoblend.site.client.tokens import TokenSource
     from protoblend.site.encoder import FeatureEncoder, MissingEncoder
+    from protoblend.site.joining import JoinToken
     from protoblend.site.onnx_encoder import load_encoder
     from protoblend.site.site import Site
     from protoblend.site.state.store import SiteStore
 
-    if not token_file and TOKEN_VARIABLE not in os.environ:
-        raise typer.BadParameter(f"pass it or set {TOKEN_VARIABLE}", param_hint="--token-file")
+    token: TokenSource | JoinToken
+    if token_file and (token_file.exists() or not join_token_file):
+        token = functools.partial(token_file.read_text, "utf-8-sig")
+    elif TOKEN_VARIABLE in os.environ:
+        token = os.environ[TOKEN_VARIABLE]
+    elif join_token_file:
+        token = JoinToken(functools.partial(join_token_file.read_text, "utf-8-sig"))
+    else:
+        message = f"pass it or --join-token-file, or set {TOKEN_VARIABLE}"
+        raise typer.BadParameter(message, param_hint="--token-file")
     if invalid_tags := [tag for tag in tags or [] if "=" not in tag]:
         raise typer.BadParameter(f"{invalid_tags[0]!r} is not KEY=VALUE", param_hint="--tag")
     share_allocator_arenas()
@@ -160,9 +177,7 @@ def run_site(
     def open_site(store: SiteStore, encoder: FeatureEncoder) -> Site:
         return Site(
             site_id,
-            functools.partial(token_file.read_text, "utf-8-sig")
-            if token_file
-            else os.environ[TOKEN_VARIABLE],
+            token,
             ",".join(urls),
             ca=ca,
             encoder=encoder,
