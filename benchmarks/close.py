@@ -39,6 +39,7 @@ from protoblend.runtime.tasks import Signal, run_periodically, spawn_task
 from protoblend.serving.access.authentication import SiteCredential
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.process import configure_process
+from protoblend.serving.ipc.supervisor import ChildProcess
 from protoblend.serving.metrics import Metrics
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 
@@ -115,7 +116,9 @@ async def start_front_end(delivery, metrics):
     own_end, other_end = socket.socketpair()
     with other_end:
         process = subprocess.Popen(["cat"], stdin=other_end, stdout=subprocess.DEVNULL)
-    front_end = FrontEnd(process, start_poll, metrics, FRONT_END_COUNT)
+    front_end = FrontEnd(
+        ChildProcess("cat", process.pid, process.kill), start_poll, metrics, FRONT_END_COUNT
+    )
     await front_end.channel.connect(own_end)
     return front_end
 

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -129,7 +130,10 @@ class NodeUsage:
 
 
 def _name_child(pid):
-    return "etcd" if Path(f"/proc/{pid}/comm").read_text().startswith("etcd") else "front ends"
+    if Path(f"/proc/{pid}/comm").read_text().startswith("etcd"):
+        return "etcd"
+    match = re.search(r"node\.(storage|compute)\.main", Path(f"/proc/{pid}/cmdline").read_text())
+    return f"{match[1]} process" if match else "front ends"
 
 
 def list_children(pid):

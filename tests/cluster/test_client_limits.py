@@ -12,9 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from protoblend.admin.processes import list_front_end_pids
 from protoblend.protocol.limits import SITE_REQUEST_BURST, SITE_REQUESTS_PER_SECOND
 from tests.support.api_client import ApiClient
+from tests.support.cluster import find_children
 
 MAX_FILE_COUNT = 600
 
@@ -25,7 +25,7 @@ def api(start_module_cluster):
     node_pid = local.get_pid("node1")
     resource.prlimit(node_pid, resource.RLIMIT_NOFILE, (MAX_FILE_COUNT, MAX_FILE_COUNT))
     # Its replacement inherits the limit.
-    (front_end_pid,) = list_front_end_pids(node_pid)
+    (front_end_pid,) = find_children(node_pid, "frontend")
     os.kill(front_end_pid, signal.SIGKILL)
     local.wait_until_ready()
     return ApiClient(local.cluster)

@@ -15,13 +15,13 @@ import zlib
 import aiohttp
 import pytest
 
-from protoblend.admin.processes import is_process_alive, list_front_end_pids
+from protoblend.admin.processes import is_process_alive
 from protoblend.ingest.admission import MAX_UPLOAD_COUNT
 from protoblend.protocol import limits
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.uploads import compute_upload_digest, decode_upload, encode_canonical
 from tests.support.api_client import JSON, ApiClient, create_upload_body
-from tests.support.cluster import wait_until
+from tests.support.cluster import find_children, wait_until
 
 UPLOAD = create_upload_body()
 
@@ -42,7 +42,7 @@ def site(api):
 
 
 def list_front_ends(local):
-    return list_front_end_pids(local.get_pid("node1"))
+    return find_children(local.get_pid("node1"), "frontend")
 
 
 @contextlib.contextmanager

@@ -11,7 +11,6 @@ import msgspec
 import pytest
 
 from protoblend import AsyncSiteClient, create_upload
-from protoblend.admin.processes import list_front_end_pids
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.ports import allocate_ports, is_listening
 from protoblend.admin.provisioning.toml import write_toml
@@ -19,7 +18,7 @@ from protoblend.config.cluster import CLUSTER_CONFIG_FILE
 from protoblend.protocol.messages import OWNERS_HEADER
 from tests.support.api_client import ApiClient
 from tests.support.balancer import read_documented_configuration
-from tests.support.cluster import run_cli, run_cli_json, wait_until
+from tests.support.cluster import find_children, run_cli, run_cli_json, wait_until
 from tests.support.operations import enroll_sites
 
 CONFIGURATION = """
@@ -158,7 +157,7 @@ async def test_documented_checks_close_no_connection_of_an_overloaded_node(start
             connection = socket.create_connection(("127.0.0.1", port), 30)
             with api.context.wrap_socket(connection, server_hostname=node.host) as stream:
                 # As under overload, the node serves its open connections but no new one.
-                (front_end_pid,) = list_front_end_pids(local.get_pid("node1"))
+                (front_end_pid,) = find_children(local.get_pid("node1"), "frontend")
                 resource.prlimit(front_end_pid, resource.RLIMIT_NOFILE, (3, 3))
                 await wait_until(lambda: "is DOWN" in log_path.read_text())
                 stream.sendall(b"GET /v1/rounds/current HTTP/1.1\r\nHost: n\r\n\r\n")

@@ -6,8 +6,8 @@ import signal
 
 import pytest
 
-from protoblend.admin.processes import list_front_end_pids
 from protoblend.admin.provisioning.ports import allocate_ports
+from tests.support.cluster import find_children
 
 
 @pytest.fixture(scope="module")
@@ -31,7 +31,7 @@ def get_status(port, path):
 
 @pytest.mark.parametrize("path", ["/healthz", "/readyz", "/readyz?serving=true"])
 def test_a_probe_needs_no_front_end(local, port, path):
-    (pid,) = list_front_end_pids(local.get_pid("node1"))
+    (pid,) = find_children(local.get_pid("node1"), "frontend")
     os.kill(pid, signal.SIGSTOP)
     try:
         assert get_status(port, path) == 200

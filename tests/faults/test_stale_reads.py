@@ -10,7 +10,7 @@ import time
 import msgspec
 import pytest
 
-from protoblend.admin.processes import list_front_end_pids
+from protoblend.admin.processes import list_child_pids
 from protoblend.control.etcd import client as etcd_client
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.protocol.spaces import SpaceDefinition
@@ -57,7 +57,7 @@ async def depose_leader_unnoticed(cluster, leader, follower):
     confirms every read that is queued before the second.
     """
     network, node_pid = cluster.network, cluster.local.get_pid(leader)
-    etcd_pid, front_end_pids = cluster.get_etcd_pid(leader), list_front_end_pids(node_pid)
+    etcd_pid, front_end_pids = cluster.get_etcd_pid(leader), list_child_pids(node_pid)
     async with open_etcd_client(cluster, follower) as etcd:
         await etcd.call("kv/range", {"key": b"k"}, dict)
         network.block_data([leader], [follower])

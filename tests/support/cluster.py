@@ -1,12 +1,15 @@
 """Helpers for tests that run real node processes."""
 
 import asyncio
+import contextlib
 import inspect
 import json
 import subprocess
 import sys
 import time
+from pathlib import Path
 
+from protoblend.admin.processes import list_child_pids
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.protocol.rounds import RoundSettings
@@ -70,3 +73,12 @@ def create_own_certificate(directory, host):
     certificate = authority.issue_certificate(key, "own", [host], certificates.SERVER_USAGES)
     certificates.write_certificates(directory / "own.pem", [certificate])
     return directory / "own.pem", directory / "own.key", directory / "ca.pem"
+
+
+def find_children(node_pid, package):
+    """Return the pids of the node's children that run `protoblend.node.PACKAGE.main`."""
+    pids, module = [], f"protoblend.node.{package}.main"
+    for pid in list_child_pids(node_pid):
+        with contextlib.suppress(OSError):
+            pids += [pid] * (module in Path(f"/proc/{pid}/cmdline").read_text())
+    return pids

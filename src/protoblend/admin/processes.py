@@ -67,7 +67,7 @@ def _find_lock_holder(path: Path) -> int | None:
     return None
 
 
-def list_front_end_pids(node_pid: int) -> list[int]:
+def list_child_pids(node_pid: int) -> list[int]:
     """Return the node's children except etcd, which is the only child of its main thread."""
     pids: list[int] = []
     with contextlib.suppress(OSError):

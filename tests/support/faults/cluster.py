@@ -8,7 +8,7 @@ import signal
 import time
 from pathlib import Path
 
-from protoblend.admin.processes import list_front_end_pids
+from protoblend.admin.processes import list_child_pids
 from protoblend.admin.provisioning.nodes import add_node
 from protoblend.config.cluster import load_cluster
 from protoblend.protocol.errors import ProblemError
@@ -127,7 +127,7 @@ class FaultCluster:
     async def pause_nodes(self, *names, node=True, front_ends=True, etcd=True):
         """Pause the node processes, their etcd members, or both, until the block ends."""
         pids = [self.local.get_pid(name) for name in names if node]
-        pids += [child for pid in pids if front_ends for child in list_front_end_pids(pid)]
+        pids += [child for pid in pids if front_ends for child in list_child_pids(pid)]
         pids += [self.get_etcd_pid(name) for name in names if etcd and name in self.names]
         try:
             await asyncio.gather(*map(pause_process, pids))

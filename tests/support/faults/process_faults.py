@@ -5,8 +5,8 @@ import functools
 import os
 import signal
 
-from protoblend.admin.processes import is_process_alive, list_front_end_pids
-from tests.support.cluster import wait_until
+from protoblend.admin.processes import is_process_alive
+from tests.support.cluster import find_children, wait_until
 
 
 @contextlib.asynccontextmanager
@@ -33,9 +33,9 @@ async def kill_members(cluster, *names):
 
 
 @contextlib.asynccontextmanager
-async def signal_front_ends(cluster, *names, signal_number):
-    """The nodes replace their front ends by themselves."""
-    pids = [pid for name in names for pid in list_front_end_pids(cluster.local.get_pid(name))]
+async def signal_children(package, signal_number, cluster, *names):
+    """The nodes replace their children by themselves."""
+    pids = [pid for name in names for pid in find_children(cluster.local.get_pid(name), package)]
     assert pids
     for pid in pids:
         os.kill(pid, signal_number)
@@ -53,6 +53,6 @@ PROCESS_FAULTS = {
     "pause-state": lambda cluster, *names: cluster.pause_nodes(
         *names, front_ends=False, etcd=False
     ),
-    "kill-front-ends": functools.partial(signal_front_ends, signal_number=signal.SIGKILL),
-    "pause-front-ends": functools.partial(signal_front_ends, signal_number=signal.SIGSTOP),
+    "kill-front-ends": functools.partial(signal_children, "frontend", signal.SIGKILL),
+    "pause-front-ends": functools.partial(signal_children, "frontend", signal.SIGSTOP),
 }

@@ -9,7 +9,7 @@ import threading
 import time
 from pathlib import Path
 
-from protoblend.admin.processes import list_front_end_pids
+from protoblend.admin.processes import list_child_pids
 from tests.support.cluster import wait_until
 
 # The most that a delay can rise by at once, without a gap that starts an election.
@@ -19,7 +19,7 @@ _STEP_INTERVAL_SECONDS = 0.5
 
 def list_node_pids(cluster, name):
     pid = cluster.local.get_pid(name)
-    return [pid, *list_front_end_pids(pid), *filter(None, [cluster.get_etcd_pid(name)])]
+    return [pid, *list_child_pids(pid), *filter(None, [cluster.get_etcd_pid(name)])]
 
 
 @contextlib.asynccontextmanager

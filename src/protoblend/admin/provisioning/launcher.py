@@ -16,7 +16,7 @@ from protoblend.admin.errors import AdminError
 from protoblend.admin.processes import (
     find_node_pid,
     is_process_alive,
-    list_front_end_pids,
+    list_child_pids,
 )
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.admin.provisioning.ports import is_listening
@@ -206,7 +206,7 @@ class LocalCluster:
     def signal_node(self, name: str, signal_number: int) -> None:
         """Send a signal, such as SIGSTOP or SIGCONT, to a running node and its front ends."""
         if (node_pid := self.get_pid(name)) is not None:
-            for pid in (node_pid, *list_front_end_pids(node_pid)):
+            for pid in (node_pid, *list_child_pids(node_pid)):
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, signal_number)
 

@@ -7,17 +7,8 @@ import asyncio
 import contextlib
 import functools
 import gc
-import logging
-import os
-import signal
 import socket
-import sys
 import time
-from pathlib import Path
-from typing import NoReturn
-
-import msgspec
-import uvloop
 
 from protoblend.config.key_pairs import load_public_key_pair
 from protoblend.config.node import ConfigError, NodeBundle
@@ -26,13 +17,12 @@ from protoblend.node.frontend.forwarding import Forwarder
 from protoblend.node.frontend.site_api import SiteApi
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.node.logs import configure_logging
-from protoblend.runtime.tasks import log_loop_error
 from protoblend.serving.http.client_limits import ClientLimits
 from protoblend.serving.http.connection import HttpConnection, Request
 from protoblend.serving.http.listener import Listener, get_max_connection_count
 from protoblend.serving.http.tls_transport import TlsTransport, allow_half_close
 from protoblend.serving.ipc import messages
-from protoblend.serving.ipc.process import configure_process, end_with_parent
+from protoblend.serving.ipc.supervisor import run_child
 
 # A lower priority than the compute threads, because one that is preempted while it holds the GIL
 # stalls the state process.
@@ -52,7 +42,6 @@ class FrontEndServer:
     def __init__(self, bundle: NodeBundle, settings: messages.FrontEndSettings) -> None:
         self._tls = load_public_key_pair(bundle)
         self._key_version = 0
-        self._settings = settings
         self._connections: dict[HttpConnection, None] = {}
         self._state = StateClient(self._handle_status)
         self._admission = UploadAdmission()
@@ -66,10 +55,10 @@ class FrontEndServer:
             uses_tls=True,
         )
 
-    async def serve(self) -> None:
+    async def serve(self, connection: socket.socket) -> None:
         """Return when the state process has closed the channel."""
         channel = self._state.channel
-        await channel.connect(socket.socket(fileno=self._settings.channel_descriptor))
+        await channel.connect(connection)
         maintenance_time = 0.0
         while not channel.closed.done():
             await asyncio.wait([channel.closed], timeout=messages.STATUS_INTERVAL_SECONDS)
@@ -130,26 +119,13 @@ class FrontEndServer:
             connection.enforce_timeouts(now)
 
 
-def run_front_end(settings: messages.FrontEndSettings) -> NoReturn:
-    end_with_parent(settings.state_pid)
-    # A terminal signals the whole process group, but the state process decides when this one ends.
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.SIG_IGN)
-    os.nice(_NICENESS)
-    bundle = NodeBundle(Path(settings.bundle_directory), settings.config)
-    configure_logging(bundle.config.node.name, bundle.config.log_level)
-    configure_process()
-
-    async def serve() -> None:
-        asyncio.get_running_loop().set_exception_handler(log_loop_error)
-        server = FrontEndServer(bundle, settings)
-        gc.freeze()
-        await server.serve()
-
-    uvloop.new_event_loop().run_until_complete(serve())
-    logging.shutdown()
-    os._exit(0)
+async def _serve_sites(
+    bundle: NodeBundle, connection: socket.socket, settings: messages.FrontEndSettings
+) -> None:
+    server = FrontEndServer(bundle, settings)
+    gc.freeze()
+    await server.serve(connection)
 
 
 if __name__ == "__main__":
-    run_front_end(msgspec.json.decode(sys.argv[1], type=messages.FrontEndSettings))
+    run_child(_serve_sites, messages.FrontEndSettings, configure_logging, _NICENESS)

@@ -1,16 +1,9 @@
 """Starts the front ends, passes on their calls, and replaces one that exits or hangs."""
 
 import asyncio
-import contextlib
-import logging
 import os
 import secrets
-import socket
-import subprocess
-import sys
 from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any, NoReturn
 
 import msgspec
@@ -25,21 +18,19 @@ from protoblend.serving.http.listener import bind_socket, choose_listen_host
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.channel import Channel
 from protoblend.serving.ipc.deviations import DeviationCache
+from protoblend.serving.ipc.supervisor import (
+    RESTART_DELAY_SECONDS,
+    ChildProcess,
+    list_child_pids,
+    start_child,
+)
 from protoblend.serving.metrics import Metrics
-
-logger = logging.getLogger(__name__)
 
 STOPPING_REASON = "this node is stopping"
 
 # The state process saturates before this many front ends do.
 _MAX_DEFAULT_COUNT = 8
 _MAX_DEFAULT_COUNT_ON_SHARED_HOST = 4
-_RESTART_DELAY_SECONDS = 0.1
-# Counted in statuses and not in seconds, so that a pause of the state process kills no front end.
-_MAX_UNANSWERED_STATUS_COUNT = round(4.0 / messages.STATUS_INTERVAL_SECONDS)
-# The limit for a front end that is starting, or is short of CPU time. Killing it would add a
-# handshake for each site.
-_MAX_UNANSWERED_STATUS_COUNT_IF_BUSY = round(60.0 / messages.STATUS_INTERVAL_SECONDS)
 
 CallHandler = Callable[[SiteCall, messages.Call], None]
 
@@ -57,19 +48,12 @@ def choose_front_end_count(config: NodeConfig) -> int:
     return max(count, 1)
 
 
-def _is_runnable(pid: int) -> bool:
-    """Return whether the process runs or waits for a core, and is neither blocked nor paused."""
-    with contextlib.suppress(OSError):
-        return "State:\tR" in Path(f"/proc/{pid}/status").read_text()
-    return False
-
-
 class FrontEnd:
     """One front-end process, and its calls that have no reply yet."""
 
     def __init__(
         self,
-        process: subprocess.Popen[bytes],
+        process: ChildProcess,
         handle_call: CallHandler,
         metrics: Metrics,
         front_end_count: int,
@@ -84,18 +68,11 @@ class FrontEnd:
         self._metrics = metrics
         self._deviations = DeviationCache()
         self._calls: dict[int, SiteCall] = {}
-        self._unanswered_status_count = 0
 
     def send_status(self, status: messages.Status) -> None:
         """Also kills the process if it has left too many statuses unanswered."""
-        self._unanswered_status_count += 1
         self.channel.send_message(status)
-        if self._unanswered_status_count <= _MAX_UNANSWERED_STATUS_COUNT:
-            return
-        is_busy = self.report is None or _is_runnable(self.process.pid)
-        if not is_busy or self._unanswered_status_count > _MAX_UNANSWERED_STATUS_COUNT_IF_BUSY:
-            logger.warning("front end %d does not answer", self.process.pid)
-            self.channel.close()
+        self.process.count_ping()
 
     def send_reply(self, call_id: int, reply: messages.Reply) -> None:
         del self._calls[call_id]
@@ -114,7 +91,7 @@ class FrontEnd:
 
     def _handle_message(self, message: messages.FrontEndMessage) -> None:
         # A report may be queued behind several seconds of calls.
-        self._unanswered_status_count = 0
+        self.process.record_answer()
         if isinstance(message, messages.Call):
             call = SiteCall(self, message.call_id, message.site_id or "")
             self._calls[message.call_id] = call
@@ -146,17 +123,14 @@ class FrontEndPool:
         self._handle_call = handle_call
         self._metrics = metrics
         self._front_ends: list[FrontEnd] = []
-        # The kernel kills a front end when the thread that started it ends. This thread never ends.
-        self._executor = ThreadPoolExecutor(1, "front-end-parent")
-        metrics.registry.register(NodeProcessCollector(self.list_pids))
+        metrics.registry.register(NodeProcessCollector(list_child_pids))
 
     async def start(self) -> list[Coroutine[Any, Any, NoReturn]]:
         """Bind the public port, and return a loop for each front end. Raises `ConfigError`."""
         config = self._bundle.config
         self._listener = await bind_socket(await choose_listen_host(config), config.node.port)
         return [
-            run_periodically(self._run_front_end, _RESTART_DELAY_SECONDS)
-            for _ in range(self._count)
+            run_periodically(self._run_front_end, RESTART_DELAY_SECONDS) for _ in range(self._count)
         ]
 
     def get_unready_reason(self) -> str | None:
@@ -170,7 +144,8 @@ class FrontEndPool:
 
     def is_saturated(self) -> bool:
         """Return whether no front end is idle at this moment."""
-        return bool(pids := self.list_pids()) and all(map(_is_runnable, pids))
+        processes = [each.process for each in self._front_ends if each.report]
+        return bool(processes) and all(process.is_runnable() for process in processes)
 
     def count_connections(self) -> int:
         return sum(each.report.connection_count for each in self._front_ends if each.report)
@@ -216,37 +191,16 @@ class FrontEndPool:
         """Start one front end, and return when it has ended. Raises `OSError`."""
         if self._is_draining:
             return
-        loop = asyncio.get_running_loop()
-        own_end, other_end = socket.socketpair()
-        with own_end:
-            with other_end:
-                process = await loop.run_in_executor(self._executor, self._start_process, other_end)
+        module, descriptor = "protoblend.node.frontend.main", self._listener.fileno()
+        settings = messages.FrontEndSettings(descriptor, self.api_socket_name)
+        child = start_child("front end", module, self._bundle, settings, [descriptor])
+        async with child as (process, connection):
             front_end = FrontEnd(process, self._handle_call, self._metrics, self._count)
             self._front_ends.append(front_end)
             try:
-                await front_end.channel.connect(own_end.dup())
+                await front_end.channel.connect(connection)
                 await front_end.channel.closed
             finally:
-                process.kill()
                 front_end.end_calls()
                 self._front_ends.remove(front_end)
-        status = await asyncio.to_thread(process.wait)
-        logger.warning("front end %d ended with status %d", process.pid, status)
         self._metrics.front_end_restarts.inc()
-
-    def _start_process(self, channel: socket.socket) -> subprocess.Popen[bytes]:
-        descriptors = channel.fileno(), self._listener.fileno()
-        settings = messages.FrontEndSettings(
-            os.fspath(self._bundle.directory),
-            self._bundle.config,
-            os.getpid(),
-            *descriptors,
-            self.api_socket_name,
-        )
-        module = ["-P", "-m", "protoblend.node.frontend.main"]
-        return subprocess.Popen(
-            [sys.executable, *module, msgspec.json.encode(settings).decode()],
-            stdin=subprocess.DEVNULL,
-            pass_fds=descriptors,
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-        )

@@ -5,7 +5,6 @@ They are never stored or sent to another node, so they have no format version.
 
 import msgspec
 
-from protoblend.config.node import NodeConfig
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import CurrentRound
@@ -197,12 +196,6 @@ StateMessage = Response | TokenConfirmation | Status
 
 
 class FrontEndSettings(msgspec.Struct):
-    """The command-line argument of a front end, as JSON."""
-
-    bundle_directory: str
-    config: NodeConfig
-    state_pid: int
-    channel_descriptor: int
     listener_descriptor: int
     # The abstract Unix socket on which the state process serves the other routes.
     api_socket_name: str

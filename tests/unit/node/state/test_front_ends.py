@@ -3,13 +3,13 @@
 import asyncio
 import subprocess
 from pathlib import Path
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
 from protoblend.node.state.front_ends import FrontEnd
 from protoblend.serving.ipc import messages
+from protoblend.serving.ipc.supervisor import ChildProcess
 from tests.support.cluster import wait_until
 
 
@@ -24,22 +24,20 @@ async def test_a_busy_front_end_gets_longer_than_a_blocked_one(command, state, e
             # A process also sleeps while it loads.
             await asyncio.sleep(0.5)
             await wait_until(lambda: f"State:\t{state}" in status_path.read_text())
-            front_end, statuses, close_counts = FrontEnd(process, None, None, 1), [], []
-            front_end.report = messages.FrontEndReport(0, {})
-            front_end.channel = SimpleNamespace(
-                send_message=statuses.append, close=lambda: close_counts.append(len(statuses))
-            )
-            while not close_counts:
-                front_end.send_status(None)
+            child, ping_count = ChildProcess("child", process.pid, kill := Mock()), 0
+            child.record_answer()
+            while not kill.called:
+                child.count_ping()
+                ping_count += 1
         finally:
             process.kill()
-    assert (close_counts[0] - 1) * messages.STATUS_INTERVAL_SECONDS == expected_seconds
+    assert (ping_count - 1) * messages.STATUS_INTERVAL_SECONDS == expected_seconds
 
 
 async def test_a_front_end_whose_reports_are_queued_behind_other_messages_is_kept():
-    front_end = FrontEnd(SimpleNamespace(pid=0), None, None, 1)
+    front_end = FrontEnd(ChildProcess("front end", 0, kill := Mock()), None, None, 1)
     front_end.report, front_end.channel = messages.FrontEndReport(0, {}), Mock()
     for call_id in range(100):
         front_end.send_status(None)
         front_end._handle_message(messages.Cancellation(call_id))
-    front_end.channel.close.assert_not_called()
+    kill.assert_not_called()
