@@ -6,7 +6,7 @@ They are never stored or sent to another node, so they have no format version.
 import msgspec
 
 from protoblend.protocol.blends import Blend
-from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.messages import CurrentRound
 
 # The state process sends a `Status` at this interval, and gets a `FrontEndReport` in response.
@@ -34,6 +34,17 @@ class Failure(_Message):
             error.open_round,
             error.highest_sequence,
             error.retry_after_seconds,
+        )
+
+    def create_error(self) -> ProblemError:
+        if self.code is ErrorCode.UNAVAILABLE:
+            return UnavailableError(self.detail)
+        return ProblemError(
+            self.code,
+            self.detail,
+            open_round=self.open_round,
+            highest_sequence=self.highest_sequence,
+            retry_after_seconds=self.retry_after_seconds,
         )
 
 
