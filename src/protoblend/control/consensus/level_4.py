@@ -22,6 +22,7 @@ from protoblend.control.log.interface import LogPage
 from protoblend.control.log.record.chain import EMPTY_ENTRY, Chain, Position
 from protoblend.control.log.record.entries import classify_entry
 from protoblend.control.log.record.rules import MAX_MESSAGE_SIZE_BYTES, EntryKind
+from protoblend.control.state.commands import FEATURE_LEVEL_0_3_1
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.node_client import NodeClient
@@ -79,6 +80,7 @@ class Level4Log:
         self.chain = _create_chain(0)
         self._own_name = own_name
         self._client = client
+        self._feature_level = FEATURE_LEVEL_0_3_1
         self._etcd_log = etcd_log
         self._list_aggregators = list_aggregators
         self._term = self._publishing_index = self._witnessed_index = self._published_index = 0
@@ -86,8 +88,9 @@ class Level4Log:
         self._first_head_index: int | None = None
         self._call_counts: collections.Counter[tuple[str, bool]] = collections.Counter()
 
-    def set_applied(self, index: int, expired_index: int) -> None:
-        """Declare the index of this node's state, and free the entries up to `expired_index`."""
+    def set_applied(self, index: int, feature_level: int, expired_index: int) -> None:
+        """Declare this node's state, and free the entries up to `expired_index`."""
+        self._feature_level = feature_level
         self._witnessed_index = max(self._witnessed_index, index)
         self._published_index = max(self._published_index, index)
         if index > self.chain.last_index:
@@ -101,7 +104,11 @@ class Level4Log:
         witnessed_index, page = self._witnessed_index, await call
         if is_linearizable and self._first_head_index is None:
             self._first_head_index = page.head_index
-        if (last_index := _find_last_index(page)) > witnessed_index:
+        last_index = _find_last_index(page)
+        # Release 0.3.0 has no witnesses, and this node acknowledges nothing beside it.
+        if self._feature_level < FEATURE_LEVEL_0_3_1:
+            self._merge_progress(LogProgress(self._own_name, 0, 0, 0, last_index, last_index))
+        elif last_index > witnessed_index:
             await self._witness_index(last_index)
             # etcd may have replaced an entry before it was witnessed.
             reread = await self._etcd_log.read_linearizable(after_index)

@@ -105,7 +105,7 @@ class RecordLog:
         self.is_active = uses_record(state) and index >= record.chain.base_index
         is_worker = self._own_address.role == "worker"
         expired_index = index if is_worker else min(state.checkpoint_digests)
-        self.level_4.set_applied(index, expired_index)
+        self.level_4.set_applied(index, state.feature_level, expired_index)
         if self.is_active:
             record.set_applied(get_state_position(state, index), list_voter_disks(state))
             record.delete_entries(expired_index)
