@@ -20,6 +20,10 @@ Each job has its own term, and every input gets all of them. No seed has a key o
 Two additions cover degenerate blocks. Equal samples of a block add a term that grows with their number of pairs. A feature
 without spread in its class borrows a step from the other classes or features.
 
+At first only integers and few decimals created the secret. Rows such as `k / 255` are as easy to guess, so every state directory
+now has one. A bare `SiteModel` keeps the earlier test, so that experiments on floats repeat. The float columns below have no
+secret. With one, they should match the integer columns after 100 deletions.
+
 The weights apply to the noisy rows. The [earlier correlated noise](sample-noise.md#correlated-features) applied to the exact ones, so
 35 blocks of 7 samples separated each row from its noise, and left the error 0.20. It is now 0.56.
 

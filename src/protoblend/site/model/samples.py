@@ -123,7 +123,7 @@ class SampleStore:
     block_log: LabelLog = field(default_factory=LabelLog)
     # The result of `BlockIndex.export_vacancies`.
     vacancies: Integers = field(default_factory=lambda: np.empty((0, 4), np.int64))
-    # Seeds the noise. Empty until the first guessable row, because other rows are their own secret.
+    # Seeds the noise. Empty until `add_secret` or the first guessable row.
     secret: bytes = b""
     # The number of samples ever added, and of changes to a label or a time.
     added_count: int = 0
@@ -145,6 +145,12 @@ class SampleStore:
         store = self.create_empty(feature_count, self.secret)
         reset_count = self.reset_count + (self.added_count > 0)
         return replace(store, block_log=self.block_log, reset_count=reset_count)
+
+    def add_secret(self) -> "SampleStore":
+        """Return the store with a random secret, unless it has one."""
+        return (
+            self if self.secret else replace(self, secret=secrets.token_bytes(_SECRET_SIZE_BYTES))
+        )
 
     def set_labels(self, new: NDArray[np.void]) -> "tuple[SampleStore, int]":
         """Return the store in which each key of `new` has its last label, and how many changed.

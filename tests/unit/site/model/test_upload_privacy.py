@@ -9,6 +9,7 @@ from benchmarks.upload_privacy import HISTORIES, History, measure_error
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model import samples
 from protoblend.site.model.shared_mean import DAY_SECONDS
+from protoblend.site.state.store import SiteStore
 from tests.support.samples import Observer
 from tests.support.toy_site import create_blend
 
@@ -277,6 +278,17 @@ def test_noise_of_guessable_rows_has_a_secret_seed(decimal_count, is_repeatable)
         uploads.append(model.build_upload())
         assert SiteModel.from_records(model.export_records()).build_upload() == uploads[-1]
     assert (uploads[0] == uploads[1]) == is_repeatable
+
+
+def test_site_has_a_secret_for_scaled_integers_and_keeps_it(tmp_path):
+    def build_prototypes(name):
+        with SiteStore(tmp_path / name) as store:
+            store.set_encoder(create_encoder(2))
+            store.model.add_samples(np.array([[3, 7], [4, 9], [6, 8]]) / 255, [1] * 3)
+            store.save()
+            return store.model.build_upload().prototypes
+
+    assert build_prototypes("first") == build_prototypes("first") != build_prototypes("second")
 
 
 def test_held_reading_is_as_hidden_as_one_row_of_a_block():
