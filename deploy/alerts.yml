@@ -137,3 +137,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The newest closed rounds are missing from the report"
+      - alert: ProtoblendBackupOld
+        expr: time() - max by (job) (protoblend_last_backup_timestamp_seconds) > 2 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has completed in the last two days"

@@ -47,8 +47,16 @@ class Verification(msgspec.Struct, kw_only=True):
     is_verified: bool
 
 
-class _Verifier:
-    def __init__(self, manifest: Manifest, sample_size: int | None, sources: list[str]) -> None:
+class RoundVerifier:
+    def __init__(
+        self,
+        manifest: Manifest,
+        sample_size: int | None,
+        sources: list[str],
+        *,
+        is_strict: bool = False,
+    ) -> None:
+        """Without `is_strict`, it ignores a later algorithm version's parameter, as nodes do."""
         self._record = record = manifest.record
         if record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
             raise AdminError(
@@ -57,10 +65,12 @@ class _Verifier:
             )
         try:
             parameters = select_parameters(record.parameters, record.algorithm_version)
+            parameters = record.parameters if is_strict else parameters
             validate_parameters(record.strategy, parameters, record.algorithm_version)
         except ValueError as error:
             raise AdminError(f"round {record.round} has invalid settings: {error}") from None
         site_ids, digests, sketches, _ = self._columns = manifest.get_effective_columns()
+        self.site_ids = site_ids
         is_reference = select_references(record, site_ids, np.array(sketches, np.uint64))
         self.reference_ids = list(itertools.compress(site_ids, is_reference.tolist()))
         sample = sorted(random.sample(site_ids, min(sample_size or len(site_ids), len(site_ids))))
@@ -76,7 +86,7 @@ class _Verifier:
 
     def prepare_round(self, uploads: Mapping[str, Upload]) -> PreparedRound:
         """`uploads` must include those of `reference_ids`."""
-        references = self._select_uploads(uploads, self.reference_ids)
+        references = self.select_uploads(uploads, self.reference_ids)
         return PreparedRound.from_references(
             self._record, references, self.result.input_digest, get_cpu_count()
         )
@@ -89,7 +99,7 @@ class _Verifier:
         digests_by_source: Mapping[str, Mapping[str, str]],
     ) -> None:
         thread_count, expected = get_cpu_count(), {}
-        tiles = prepared.plan_tiles(self._select_uploads(uploads, site_ids), thread_count)
+        tiles = prepared.plan_tiles(self.select_uploads(uploads, site_ids), thread_count)
         with ThreadPoolExecutor(thread_count) as executor:
             for tile_digests in executor.map(_compute_blend_digests, tiles):
                 expected.update(tile_digests)
@@ -98,7 +108,7 @@ class _Verifier:
                 self.result.mismatches[source] += mismatches
                 self.result.is_verified = False
 
-    def _select_uploads(
+    def select_uploads(
         self, uploads: Mapping[str, Upload], site_ids: list[str]
     ) -> dict[str, Upload]:
         """Raises `AdminError` unless each upload has its receipt's digest and sketch."""
@@ -121,7 +131,7 @@ class _Verifier:
 
 def verify_export(export: RoundExport, sample_size: int | None = None) -> Verification:
     """Compare recomputed blends with the digests recorded in an export."""
-    verifier = _Verifier(export.manifest, sample_size, ["export"])
+    verifier = RoundVerifier(export.manifest, sample_size, ["export"])
     prepared = verifier.prepare_round(export.uploads)
     for site_ids in verifier.batches:
         verifier.compare_batch(prepared, export.uploads, site_ids, {"export": export.blend_digests})
@@ -138,7 +148,7 @@ async def verify_round(
     names = [node.name for node in nodes if node.ready and node.name in known_names]
     if not names:
         raise AdminError("no node is ready; see `protoblend status`")
-    verifier = _Verifier(manifest, sample_size, names)
+    verifier = RoundVerifier(manifest, sample_size, names)
     references = await client.get_uploads(round_number, verifier.reference_ids)
     prepared = verifier.prepare_round(references)
     for site_ids in verifier.batches:

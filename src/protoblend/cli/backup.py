@@ -51,9 +51,17 @@ def back_up_cluster(
         str, typer.Argument(metavar="FILE", help="The file to create, or - for standard output.")
     ],
     cluster: ClusterOption,
+    omits_secrets: Annotated[
+        bool,
+        typer.Option(
+            "--without-secrets",
+            help="Omit keys and tokens. A restore then takes them from --cluster.",
+        ),
+    ] = False,
 ) -> None:
-    """Save a running cluster, with its secrets, in one file."""
+    """Save a running cluster, by default with its secrets, in one file."""
     from protoblend.admin.backup.backups import create_backup
+    from protoblend.protocol.errors import ProblemError
 
     is_stream = Path(file) == Path("-")
     if is_stream and (sys.stdout is None or sys.stdout.isatty()):
@@ -64,7 +72,9 @@ def back_up_cluster(
     target = sys.stdout.buffer if is_stream else Path(file)
     name, report = ("the backup", print_notice) if is_stream else (file, print_line)
     try:
-        backup = call_cluster(cluster, lambda client: create_backup(client, target))
+        backup = call_cluster(
+            cluster, lambda client: create_backup(client, target, has_secrets=not omits_secrets)
+        )
     except BrokenPipeError:
         # Typer would exit without a message.
         raise AdminError("the reader of standard output exited before the backup's end") from None
@@ -77,7 +87,10 @@ def back_up_cluster(
             f"Missing: uploads of {format_count(len(site_ids), 'site')} in round {round_number} "
             f"({_format_items(site_ids)}). No {holder} holds an intact copy."
         )
-    report("It holds the CA key and the admin token, so keep it private.")
+    if omits_secrets:
+        report("It holds every upload. A restore also needs a copy of ca.key and admin.token.")
+    else:
+        report("It holds the CA key and the admin token, so keep it private.")
     if backup.expired_rounds:
         raise AdminError(
             f"{name} can be restored, but lacks the rounds {_format_items(backup.expired_rounds)}, "
@@ -88,6 +101,10 @@ def back_up_cluster(
             f"{name} can be restored, but an aggregator that is down may hold the missing "
             "records; make another backup once every aggregator answers"
         )
+    try:
+        call_cluster(cluster, lambda client: client.record_backup())
+    except ProblemError as error:
+        report(f"The backup is complete, but the cluster has not recorded it: {error}")
 
 
 def restore_cluster(

@@ -18,7 +18,7 @@ from protoblend.cli.column_options import (
     TimeZoneOption,
     parse_column_options,
 )
-from protoblend.cli.options import JsonOption
+from protoblend.cli.options import JsonOption, ParametersOption
 from protoblend.cli.output import print_notice
 
 
@@ -39,6 +39,7 @@ def evaluate_fleet(
             help="The strategy to compare with the baselines. Default: peer.",
         ),
     ] = None,
+    parameters: ParametersOption = None,
     in_order: Annotated[
         bool,
         typer.Option(
@@ -117,6 +118,7 @@ def evaluate_fleet(
     ] = None,
 ) -> None:
     """Measure counting error with and without sharing. Needs no cluster."""
+    from protoblend.admin.client.settings import assign_parameters
     from protoblend.evaluation.command import EvaluateOptions, run_evaluate_command
 
     options = EvaluateOptions(
@@ -136,6 +138,7 @@ def evaluate_fleet(
         test_from=test_from,
         encoder_path=encoder_path,
         strategy=strategy,
+        parameters=assign_parameters({}, parameters or []),
         in_order=in_order,
         has_label_curve=has_label_curve,
         predictions_path=predictions_path,

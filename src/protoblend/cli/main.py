@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from protoblend import __version__
-from protoblend.cli import site_run, site_state
+from protoblend.cli import site_backup, site_run, site_state
 from protoblend.cli.options import create_group
 from protoblend.cli.output import print_notice
 from protoblend.errors import ExpectedError
@@ -28,6 +28,8 @@ def create_app(*, has_cluster_commands: bool = True) -> typer.Typer:
     site_app.command("label")(site_state.label_rows)
     site_app.command("label-requests")(site_state.print_label_requests)
     site_app.command("reset")(site_state.reset_site)
+    site_app.command("backup")(site_backup.back_up_site)
+    site_app.command("restore")(site_backup.restore_site)
     app.add_typer(site_app, name="site")
     return app
 

@@ -21,6 +21,14 @@ CLUSTER_OPTION = typer.Option(
 )
 ClusterOption = Annotated[Path, CLUSTER_OPTION]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON and nothing else.")]
+ParametersOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--parameter",
+        metavar="NAME=VALUE",
+        help="Override a parameter of the strategy. NAME= restores its default. Repeatable.",
+    ),
+]
 
 
 class _CommandGroup(typer.Typer):

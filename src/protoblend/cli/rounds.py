@@ -1,7 +1,7 @@
 """`protoblend rounds`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -10,12 +10,17 @@ from protoblend.cli.options import (
     CLUSTER_OPTION,
     ClusterOption,
     JsonOption,
+    ParametersOption,
     call_cluster,
     create_group,
 )
 from protoblend.cli.output import format_count, format_time, print_json, print_line, print_table
 
-app = create_group("List, close, export and verify rounds.")
+if TYPE_CHECKING:
+    from protoblend.admin.client.api import AdminClient
+    from protoblend.admin.exports import RoundExport
+
+app = create_group("List, close, export, verify and replay rounds.")
 
 ClosedRoundOption = Annotated[
     int | None,
@@ -105,12 +110,7 @@ def verify_round(
     from protoblend.admin import exports, verification
 
     if file is not None:
-        export = exports.load_export(file)
-        if round_number not in (None, export.manifest.record.round):
-            raise AdminError(
-                f"{file} holds round {export.manifest.record.round}, not {round_number}"
-            )
-        result = verification.verify_export(export, sample)
+        result = verification.verify_export(_load_export(file, round_number), sample)
     elif cluster is not None:
         number = round_number or call_cluster(cluster, exports.find_latest_round)
         result = call_cluster(
@@ -130,3 +130,73 @@ def verify_round(
         for name in result.unchecked_nodes:
             print_line(f"{name}: not ready, so not checked")
     raise typer.Exit(0 if result.is_verified else 1)
+
+
+@app.command("replay")
+def replay_round(
+    file: Annotated[
+        Path | None, typer.Argument(metavar="[FILE]", help="An export, instead of a cluster.")
+    ] = None,
+    cluster: Annotated[Path | None, CLUSTER_OPTION] = None,
+    round_number: ClosedRoundOption = None,
+    strategy: Annotated[
+        Literal["peer", "fedapa", "fedproto"] | None, typer.Option(help="Default: the round's.")
+    ] = None,
+    parameters: ParametersOption = None,
+    sample: Annotated[int, typer.Option(min=1, metavar="N", help="Compare N sites.")] = 400,
+    as_json: JsonOption = False,
+) -> None:
+    """Recompute a round here with other settings, and show whose peers and classes would change."""
+    import asyncio
+
+    from protoblend.admin import exports, replay
+
+    options = strategy, parameters or [], sample
+
+    async def replay_stored_round(client: "AdminClient") -> replay.Replay:
+        number = round_number or await exports.find_latest_round(client)
+        manifest = await client.get_manifest(number)
+        return await replay.replay_round(
+            manifest, lambda site_ids: client.get_uploads(number, site_ids), *options
+        )
+
+    if file is not None:
+        export = _load_export(file, round_number)
+        result = asyncio.run(
+            replay.replay_round(
+                export.manifest, lambda _: asyncio.sleep(0, export.uploads), *options
+            )
+        )
+    elif cluster is not None:
+        result = call_cluster(cluster, replay_stored_round)
+    else:
+        raise AdminError("nothing to replay; pass --cluster DIR or an exported FILE")
+    if as_json:
+        print_json(result)
+        return
+    compared_count = sum(cohort.site_count for cohort in result.cohorts)
+    sites = f"{compared_count:,} of {format_count(result.site_count, 'site')}"
+    print_line(f"Round {result.round} with the strategy {result.strategy}: compared {sites}.")
+    print_table(
+        [
+            *("ROOM_TYPE", "HARDWARE", "SITES", "OTHER_PEERS", "MOVED_WEIGHT"),
+            *("GAINED_CLASSES", "LOST_CLASSES"),
+        ],
+        (
+            [
+                *(row.room_type or None, row.hardware or None, row.site_count),
+                *(len(row.changed_site_ids), f"{row.moved_weight:.0%}"),
+                *(row.gained_class_count, row.lost_class_count),
+            ]
+            for row in result.cohorts
+        ),
+    )
+
+
+def _load_export(file: Path, round_number: int | None) -> "RoundExport":
+    from protoblend.admin.exports import load_export
+
+    export = load_export(file)
+    if round_number not in (None, export.manifest.record.round):
+        raise AdminError(f"{file} holds round {export.manifest.record.round}, not {round_number}")
+    return export

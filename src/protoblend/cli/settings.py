@@ -5,7 +5,13 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from protoblend.admin.errors import AdminError
-from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, create_group
+from protoblend.cli.options import (
+    ClusterOption,
+    JsonOption,
+    ParametersOption,
+    call_cluster,
+    create_group,
+)
 from protoblend.cli.output import print_json, print_line, print_table
 
 if TYPE_CHECKING:
@@ -35,14 +41,7 @@ def change_settings(
         str | None,
         typer.Option(metavar="peer|fedapa|fedproto", help="A change also resets the parameters."),
     ] = None,
-    parameters: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--parameter",
-            metavar="NAME=VALUE",
-            help="Override a parameter of the strategy. NAME= restores its default. Repeatable.",
-        ),
-    ] = None,
+    parameters: ParametersOption = None,
     algorithm_version: Annotated[
         str | None,
         typer.Option(

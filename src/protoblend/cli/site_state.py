@@ -124,7 +124,7 @@ def label_rows(
     from protoblend.site.agent.repeated_hours import convert_to_wall_clock
     from protoblend.site.labels import DEFAULT_MAX_HOLD_SECONDS, LabelPeriods
 
-    _require_state_directory(state_directory)
+    require_state_directory(state_directory)
     row_zone = parse_time_zone("--row-time-zone", row_time_zone)
     if (input_path is None) == (current_count is None) or (replace and input_path is None):
         raise typer.BadParameter("pass either LABELS.csv, or --now COUNT without --replace")
@@ -226,7 +226,7 @@ def print_label_requests(
     from protoblend.site.state.open_requests import RequestQuery
     from protoblend.site.state.remote_calls import submit_query
 
-    _require_state_directory(state_directory)
+    require_state_directory(state_directory)
     zone = parse_time_zone("--time-zone", time_zone)
     if (result := submit_query(state_directory, RequestQuery(count))) is None:
         raise ExpectedError(
@@ -269,7 +269,7 @@ def reset_site(
     """
     from protoblend.site.state.store import SiteStore
 
-    _require_state_directory(state_directory)
+    require_state_directory(state_directory)
     with SiteStore(state_directory) as store:
         store.reset(keeps_labels=keep_labels)
         store.save()
@@ -277,7 +277,7 @@ def reset_site(
     print_line(f"Reset the site in {state_directory}. It keeps its {kept}.")
 
 
-def _require_state_directory(directory: Path) -> None:
+def require_state_directory(directory: Path) -> None:
     if not directory.is_dir():
         raise ExpectedError(f"state directory {directory} does not exist")
     if (owner_id := directory.stat().st_uid) != os.geteuid():

@@ -48,6 +48,8 @@ class EvaluateOptions:
     test_from: str | None
     encoder_path: Path | None
     strategy: str | None
+    # Of the strategy `peer`.
+    parameters: dict[str, float]
     in_order: bool
     has_label_curve: bool
     predictions_path: Path | None
@@ -90,6 +92,7 @@ def run_evaluate_command(options: EvaluateOptions) -> None:
         evaluator = FleetEvaluator(
             fleet,
             process_count=options.process_count,
+            peer_parameters=options.parameters,
             in_order=options.in_order,
             encoder=encoder,
             report_progress=lambda value: progress.update(task_id, completed=value, refresh=True),
@@ -134,6 +137,8 @@ def _check_options(options: EvaluateOptions) -> None:
         raise ValueError(
             f"--strategy is {options.strategy!r}; expected one of {', '.join(strategies)}"
         )
+    if options.parameters and options.strategy not in (None, "peer", _ALL_STRATEGIES):
+        raise ValueError(f"--parameter is for the strategy peer, but it is {options.strategy!r}")
     if (path := options.predictions_path) is not None:
         if (path.exists() and not path.is_file()) or not path.parent.is_dir():
             raise ValueError(f"--predictions {path} must name a file in an existing directory")

@@ -23,6 +23,8 @@ _OperatorToken = Annotated[str, msgspec.Meta(pattern=OPERATOR_TOKEN_PATTERN)]
 # return tokens.
 # A retention pin ends this long after the first close that follows its last renewal.
 RETENTION_PIN_SECONDS = 900.0
+# The `action` of the audit entry of a backup that lacks no reachable record.
+BACKUP_ACTION = "backup complete"
 
 SiteAction = Literal["enroll", "rotate", "revoke", "exclude", "include"]
 

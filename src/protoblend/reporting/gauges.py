@@ -16,6 +16,7 @@ from protoblend.control.archive.repair import Repairer
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.membership.roles import Role
 from protoblend.control.state.machine import ClusterState
+from protoblend.protocol.admin import BACKUP_ACTION
 from protoblend.replication.replica import Replica
 from protoblend.reporting.status import StatusReader
 from protoblend.rounds.clock import RoundClock
@@ -127,7 +128,13 @@ class RoundCollector(Collector):
         pending_seconds = 0.0
         if closed_round is not None and self._scheduler.computed_round < closed_round:
             pending_seconds = self._clock.get_seconds_since_close(closed_round)
+        backups = (entry for entry in reversed(state.audit_log) if entry.action == BACKUP_ACTION)
         return [
+            (
+                "last_backup_timestamp_seconds",
+                "When the newest complete backup in the audit log ended, or 0.",
+                next((entry.time for entry in backups), 0),
+            ),
             ("open_round", "The open round.", state.round),
             ("open_round_sites", "Sites with an upload in the open round.", len(receipts.site_ids)),
             ("open_round_uploads", "Uploads in the open round.", receipts.upload_count),

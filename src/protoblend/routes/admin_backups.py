@@ -7,9 +7,10 @@ from aiohttp import web
 
 from protoblend.control.archive.reader import RecordReader
 from protoblend.control.consensus.follower import LogFollower
-from protoblend.control.state.commands import PinRetention, RecordKeyDisclosure
+from protoblend.control.state.commands import PinRetention, RecordAudit, RecordKeyDisclosure
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.snapshots import iterate_state_chunks
+from protoblend.protocol.admin import BACKUP_ACTION
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
@@ -106,6 +107,14 @@ class BackupRoutes:
     )
     async def release_retention(self, request: web.Request) -> web.Response:
         return await self._change_pin(request.match_info["pin_id"], is_released=True)
+
+    @Operation("POST /v1/admin/backups", "Record that a backup is complete", {204: None})
+    async def record_backup(self, request: web.Request) -> web.Response:
+        audit = context.create_audit_entry(request, BACKUP_ACTION)
+        await self._committer.commit_change(
+            request[context.CHANGE], lambda _: (RecordAudit(audit=audit), None)
+        )
+        return web.Response(status=204)
 
     async def _change_pin(self, pin_id: str, *, is_released: bool) -> web.Response:
         validate_identifier("pin_id", pin_id)

@@ -124,3 +124,15 @@ def test_bad_options_are_refused(tmp_path, monkeypatch, arguments, message):
     result = run_evaluate(*arguments)
     assert result.exit_code == 1
     assert message in result.stderr
+
+
+def test_a_parameter_changes_only_the_peer_strategy():
+    def get_methods(*options):
+        result = run_evaluate("--sites", 12, "--json", "--no-label-curve", *options)
+        return json.loads(result.stdout)["groups"]["healthy"]["methods"]
+
+    default, changed = get_methods(), get_methods("--parameter", "peer_count=1")
+    assert default["peer"] != changed["peer"]
+    assert default["none"] == changed["none"]
+    assert "typo" in run_evaluate("--sites", 2, "--parameter", "typo=1").stderr
+    assert run_evaluate("--strategy", "fedapa", "--parameter", "peer_count=1").exit_code == 1

@@ -1,7 +1,8 @@
 """Backs up a running cluster into one file, and restores that file.
 
 Besides the retained rounds, a backup holds the `snapshot` of the cluster's state and, under
-`cluster/`, the cluster directory without its data. So it is as secret as that directory.
+`cluster/`, the cluster directory without its data. So it is as secret as that directory, unless it
+omits the keys and tokens.
 """
 
 import contextlib
@@ -42,6 +43,7 @@ from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.bundles import list_bundles, list_identity_files
 from protoblend.admin.provisioning.key_files import locate_key_files
 from protoblend.config.cluster import (
+    CA_KEY_FILE,
     CLUSTER_CONFIG_FILE,
     DEFAULT_FILES,
     Cluster,
@@ -55,6 +57,13 @@ from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import SECRET_MODE
 from protoblend.storage.parts import split_payload
 from protoblend.storage.segments import SegmentKey
+
+_SECRET_NAMES = {
+    CA_KEY_FILE,
+    DEFAULT_FILES.admin_token,
+    DEFAULT_FILES.token_secret,
+    DEFAULT_FILES.server_key,
+}
 
 
 class Backup(NamedTuple):
@@ -80,12 +89,15 @@ class RestoreOptions(NamedTuple):
     ignored_directories: Sequence[Path] = ()
 
 
-async def create_backup(client: AdminClient, target: Path | IO[bytes]) -> Backup:
+async def create_backup(
+    client: AdminClient, target: Path | IO[bytes], *, has_secrets: bool = True
+) -> Backup:
     """Write a backup to `target` while the cluster runs. It leaves out only what is lost."""
     cluster = client.cluster
     with archives.create_archive(target, "backup", cluster) as archive:
         for name, source in _list_cluster_files(cluster).items():
-            archive.writestr(CLUSTER_PREFIX + name, source.read_bytes())
+            if has_secrets or Path(name).name not in _SECRET_NAMES:
+                archive.writestr(CLUSTER_PREFIX + name, source.read_bytes())
         async with RetentionPin(client) as pin:
             state = decode_saved_state(await client.get_snapshot())
             download = RoundDownload(client, archive, state, pin)
@@ -196,8 +208,8 @@ def _load_backup_cluster(directory: Path) -> Cluster:
         return load_cluster(directory)
     except ConfigError as error:
         raise AdminError(
-            f"the backup's copy of the cluster directory is damaged ({error}); pass another copy "
-            "as --cluster"
+            f"the backup's copy of the cluster directory is damaged or has no secrets ({error}); "
+            "pass another copy as --cluster"
         ) from None
 
 

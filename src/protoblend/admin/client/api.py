@@ -380,6 +380,9 @@ class AdminClient:
         with _suppress_problem(ErrorCode.NOT_FOUND), _suppress_problem(ErrorCode.CHANGE_REFUSED):
             await self._transport.request("PUT", f"/v1/admin/retention-pins/{pin_id}")
 
+    async def record_backup(self) -> None:
+        await self._transport.request("POST", "/v1/admin/backups")
+
     async def release_retention(self, pin_id: str) -> None:
         await self._transport.request("DELETE", f"/v1/admin/retention-pins/{pin_id}")
 

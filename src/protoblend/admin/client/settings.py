@@ -34,18 +34,24 @@ async def update_settings(
     )
 
 
-def _add_parameters(
-    current: RoundSettings, changes: Mapping[str, object], assignments: Sequence[str]
-) -> Mapping[str, object]:
-    # Parameters are valid for one strategy only.
-    is_same_strategy = changes.get("strategy", current.strategy) == current.strategy
-    parameters = dict(current.parameters) if is_same_strategy else {}
+def assign_parameters(current: Mapping[str, float], assignments: Sequence[str]) -> dict[str, float]:
+    """Return `current` after each NAME=VALUE. NAME= restores the default."""
+    parameters = dict(current)
     for assignment in assignments:
         name, separator, value = assignment.partition("=")
         if separator and not value:
             parameters.pop(name, None)
         else:
             parameters[name] = _parse_number(assignment, value)
+    return parameters
+
+
+def _add_parameters(
+    current: RoundSettings, changes: Mapping[str, object], assignments: Sequence[str]
+) -> Mapping[str, object]:
+    # Parameters are valid for one strategy only.
+    is_same_strategy = changes.get("strategy", current.strategy) == current.strategy
+    parameters = assign_parameters(current.parameters if is_same_strategy else {}, assignments)
     if assignments or not is_same_strategy:
         changes = {**changes, "parameters": parameters}
     fields = msgspec.structs.asdict(current) | dict(changes)

@@ -1,0 +1,67 @@
+"""A site's labels in one file, for the device that replaces it. The file holds no token."""
+
+import hashlib
+from pathlib import Path
+
+import msgspec
+
+from protoblend.runtime.files import write_file
+from protoblend.site.errors import StateError
+from protoblend.site.state.content import SiteContent
+from protoblend.site.state.record_log import RecordLog
+from protoblend.site.state.store import SiteStore
+
+# It names the format version. The SHA-256 of the rest follows, and then the state's records.
+_MAGIC = b"protoblend site backup 1\n"
+
+
+def write_backup(directory: Path, path: Path) -> int:
+    """Return the number of samples. Takes no lock: any prefix of a log is a saved state."""
+    if path.resolve().parent == directory.resolve():
+        raise StateError(f"{path} is in the state directory; choose a file on another disk")
+    records, content = RecordLog(directory).load(), SiteContent()
+    payload = msgspec.msgpack.encode(records)
+    _import_records(content, records, directory)
+    write_file(path, _MAGIC + hashlib.sha256(payload).digest() + payload)
+    return _count_samples(content)
+
+
+def restore_backup(path: Path, directory: Path) -> int:
+    """Return the number of samples. The site then accepts any site id, as after a reset."""
+    with path.open("rb") as file:
+        if file.read(len(_MAGIC)) != _MAGIC:
+            raise StateError(f"{path} is not a site backup of this or an earlier release")
+        digest, payload = file.read(hashlib.sha256().digest_size), file.read()
+    if digest != hashlib.sha256(payload).digest():
+        raise StateError(f"{path} is damaged or truncated: its checksum does not match")
+    with SiteStore(directory) as store:
+        if sample_count := _count_samples(store):
+            raise StateError(
+                f"{directory} has {sample_count:,} labelled samples, which the backup would "
+                "replace; run `protoblend site reset` first"
+            )
+        cutoff_times = store.outbox.cutoff_times
+        _import_records(store, msgspec.msgpack.decode(payload), path)
+        assert store.model
+        # This retires the directory's recorded rows, and would forget the order of the columns.
+        plan = store.settings.applied_plan
+        store.replace_model(store.model)
+        store.settings.applied_plan = plan
+        store.reset(keeps_labels=True)
+        for name, time in cutoff_times.items():
+            store.outbox.cutoff_times[name] = max(time, store.outbox.cutoff_times.get(name, 0))
+        store.save()
+        return _count_samples(store)
+
+
+def _import_records(content: SiteContent, records: dict[str, bytes], source: Path) -> None:
+    try:
+        content.import_records(records)
+    except ValueError as error:
+        raise StateError(f"cannot use the state in {source}: {error}") from error
+    if content.model is None:
+        raise StateError(f"{source} holds no site's state")
+
+
+def _count_samples(content: SiteContent) -> int:
+    return len(content.model.get_samples()[1]) if content.model else 0

@@ -1,0 +1,93 @@
+"""A device's labels move to its replacement."""
+
+import errno
+import itertools
+import os
+import random
+import ssl
+
+import numpy as np
+import pytest
+
+from protoblend import Site, StateError, create_encoder
+from protoblend.site.state.backups import restore_backup, write_backup
+from tests.support.agent_rows import FEATURE_COUNT, draw_features
+from tests.support.cluster import run_cli
+
+LABELS = [0, 1, 2, 3] * 6
+ROWS = draw_features([3, 0, 2, 1], 1)
+NAMES = [f"feature_{index}" for index in range(FEATURE_COUNT)][::-1]
+
+
+def open_site(directory, site_id):
+    options = {"encoder": create_encoder(FEATURE_COUNT), "feature_names": NAMES}
+    options |= {"ca": ssl.create_default_context(), "state_directory": directory}
+    return Site(site_id, "token", "https://127.0.0.1:1", **options)
+
+
+@pytest.fixture
+def backup_path(tmp_path):
+    """Written while the site is open, and in a space whose columns have another order."""
+    with open_site(tmp_path / "old", "old") as site:
+        site.add_samples(draw_features(LABELS, 0), LABELS)
+        (definition,) = site._state.list_definitions()
+        site._state.set_definition(definition.key, "other columns")
+        output = run_cli("site", "backup", tmp_path / "backup", "--state", tmp_path / "old").stdout
+    assert "24 labelled samples" in output
+    return tmp_path / "backup"
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+def test_a_replacement_counts_with_the_labels_under_any_site_id(backup_path, tmp_path, has_started):
+    assert backup_path.stat().st_mode & 0o777 == 0o600
+    if has_started:
+        with open_site(tmp_path / "new", "new") as site:
+            site.add_unlabelled_rows(ROWS)
+    run_cli("site", "restore", backup_path, "--state", tmp_path / "new")
+    with open_site(tmp_path / "new", "new") as new, open_site(tmp_path / "old", "old") as old:
+        assert new.predict(ROWS).tolist() == [3, 0, 2, 1]
+        uploads = [site._state.build_upload({}) for site in (new, old)]
+    assert uploads[0].space == uploads[1].space
+    np.testing.assert_array_equal(uploads[0].get_prototypes(), uploads[1].get_prototypes())
+
+
+def test_a_restore_replaces_no_label(backup_path, tmp_path):
+    with pytest.raises(StateError, match="has 24 labelled samples"):
+        restore_backup(backup_path, tmp_path / "old")
+    with open_site(tmp_path / "new", "new"), pytest.raises(StateError, match="in use"):
+        restore_backup(backup_path, tmp_path / "new")
+
+
+def test_a_directory_without_a_state_gets_no_backup(tmp_path):
+    with pytest.raises(StateError, match="holds no site's state"):
+        write_backup(tmp_path / "missing", tmp_path / "backup")
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_a_damaged_or_truncated_backup_is_refused(backup_path, tmp_path):
+    content, generator = backup_path.read_bytes(), random.Random(0)
+    for offset in [*range(64), *generator.sample(range(len(content)), 64)]:
+        flipped = content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]
+        for damaged in (content[:offset], flipped):
+            backup_path.write_bytes(damaged)
+            with pytest.raises(StateError, match=r"not a site backup|damaged or truncated"):
+                restore_backup(backup_path, tmp_path / "new")
+
+
+def test_a_failed_write_leaves_an_intact_backup(backup_path, tmp_path, monkeypatch):
+    def fail_call(function, is_failing):
+        def call_function(*arguments):
+            if next(is_failing):
+                raise OSError(errno.EIO, "injected")
+            return function(*arguments)
+
+        return call_function
+
+    for index in range(3):
+        is_failing = (number == index for number in itertools.count())
+        with monkeypatch.context() as patch:
+            for name in ("fsync", "replace"):
+                patch.setattr(os, name, fail_call(getattr(os, name), is_failing))
+            with pytest.raises(OSError, match="injected"):
+                write_backup(tmp_path / "old", backup_path)
+        assert restore_backup(backup_path, tmp_path / f"new-{index}") == 24
