@@ -12,18 +12,18 @@ class KeyPairContext:
         context: ssl.SSLContext,
         certificate_path: Path,
         key_path: Path,
-        ca_path: Path,
+        ca_path: Path | None = None,
         *,
         keeps_context: bool = False,
     ) -> None:
-        """Raises `ConfigError`.
+        """Raises `ConfigError`. `ca_path` verifies the peer's certificate.
 
         A context keeps one certificate for each key type, so a reload replaces `context` by a new
         server context. Pass `keeps_context` if others hold it, and the key type never changes.
         """
         self.context = context
         self._keeps_context = keeps_context
-        self._paths = certificate_path, key_path, ca_path
+        self._paths = [certificate_path, key_path, *filter(None, [ca_path])]
         self._loaded_contents: list[bytes] = []
         self.reload_changed_files()
 
@@ -33,7 +33,7 @@ class KeyPairContext:
         Raises `ConfigError`, and keeps the old certificate, if a new one is unusable.
         """
         old_key = self._loaded_contents[1:2]
-        certificate_path, key_path, ca_path = self._paths
+        certificate_path, key_path, *ca_paths = self._paths
         try:
             contents = [path.read_bytes() for path in self._paths]
             if contents != self._loaded_contents:
@@ -43,7 +43,8 @@ class KeyPairContext:
                 for target in targets:
                     target.options = self.context.options
                     target.load_cert_chain(certificate_path, key_path, password="")
-                    target.load_verify_locations(ca_path)
+                    for ca_path in ca_paths:
+                        target.load_verify_locations(ca_path)
                 self.context, self._loaded_contents = targets[-1], contents
         except OSError as error:
             raise ConfigError(f"cannot load {', '.join(map(str, self._paths))}: {error}") from None
@@ -51,7 +52,11 @@ class KeyPairContext:
 
 
 def load_public_key_pair(bundle: NodeBundle) -> KeyPairContext:
-    """Return the context that sites and operators connect to."""
+    """Return the context that sites and operators connect to.
+
+    It has no CA file: with one, OpenSSL verifies the node's own certificate in every handshake, and
+    sends the root, which each client has. See journal/handshake-cost.md.
+    """
     files = bundle.config.files
-    names = files.server_certificate, files.server_key, files.ca_certificate
+    names = files.server_certificate, files.server_key
     return KeyPairContext(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), *map(bundle.resolve_path, names))
