@@ -42,6 +42,9 @@ class KeyPairContext:
                 targets += [self.context] * self._keeps_context
                 for target in targets:
                     target.options = self.context.options
+                    if not self._keeps_context:
+                        # Each front end has its own ticket key, so a ticket would seldom be valid.
+                        target.num_tickets = 0
                     target.load_cert_chain(certificate_path, key_path, password="")
                     for ca_path in ca_paths:
                         target.load_verify_locations(ca_path)
