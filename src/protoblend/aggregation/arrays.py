@@ -8,9 +8,10 @@ from numpy.typing import ArrayLike, NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.native.jit import map_ranges
-from protoblend.aggregation.references import FIRST_REFERENCE_VERSION, mark_references
+from protoblend.aggregation.references import mark_references
 from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, Recipients, SiteTable
 from protoblend.aggregation.strategies import prepare_space, validate_parameters
+from protoblend.aggregation.versions import STAGES, Stages
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION, MAX_SAMPLE_COUNT
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, RoundRecord, Strategy
 from protoblend.protocol.sketches import MEAN_ONLY_EVIDENCE, Sketches, compute_sketch
@@ -55,11 +56,13 @@ def aggregate(
     if thread_count < 1:
         raise ValueError(f"thread_count is {thread_count}; expected at least 1")
     values = _convert_array("prototypes", prototypes)
-    table = _build_table(values, _convert_array("sample_counts", sample_counts), algorithm_version)
+    table = _build_table(
+        values, _convert_array("sample_counts", sample_counts), STAGES[algorithm_version]
+    )
     if tags is not None:
         table.tags[:] = _convert_tags(tags, len(values))
     means = _convert_means(unlabelled_means, values.shape)
-    if algorithm_version >= 2:
+    if table.stages.reads_means:
         addresses = means.ctypes.data + np.arange(len(means)) * means.strides[0]
         table.mean_addresses[:] = np.where(np.isnan(means[:, 0]), 0, addresses)
     for site in excluded_sites:
@@ -98,7 +101,7 @@ def _list_references(
     record: RoundRecord, table: SiteTable, space: str, values: Floats, means: Rows
 ) -> Integers:
     """Return the reference sites that a cluster would choose."""
-    if record.algorithm_version < FIRST_REFERENCE_VERSION:
+    if not table.stages.samples_references:
         return np.arange(len(values))
 
     def sketch_site(site: int) -> int:
@@ -163,7 +166,7 @@ def _convert_means(unlabelled_means: ArrayLike | None, shape: tuple[int, ...]) -
 
 
 def _build_table(
-    values: NDArray[np.float64], counts: NDArray[np.float64], algorithm_version: int
+    values: NDArray[np.float64], counts: NDArray[np.float64], stages: Stages
 ) -> SiteTable:
     if values.ndim != 3:
         raise ValueError(
@@ -201,6 +204,4 @@ def _build_table(
     addresses = (rows.ctypes.data + row_indices * (4 * dimension)) * is_present
     masks, tags = is_present @ CLASS_BITS, [dict[str, str]()] * site_count
     means = np.zeros(site_count, np.int64)
-    return SiteTable(
-        dimension, addresses, sample_counts, masks, means, [], tags, rows, algorithm_version
-    )
+    return SiteTable(dimension, addresses, sample_counts, masks, means, [], tags, rows, stages)

@@ -24,9 +24,7 @@ _MIN_STEPS_BETWEEN_CLASSES = 8.0
 _MAX_STEP_TO_NORM_RATIO = 16.0
 
 
-def compact_blends(
-    tile: TileBlends, is_requested: list[bool], algorithm_version: int
-) -> list[bytes]:
+def compact_blends(tile: TileBlends, is_requested: list[bool], checks_steps: bool) -> list[bytes]:
     """Return the compact rows of each site of `tile`, or no bytes if it keeps float32."""
     if not any(is_requested):
         return [b""] * len(is_requested)
@@ -35,7 +33,7 @@ def compact_blends(
     output = np.empty((site_count, COMPACT_HEADER_ROW_COUNT + CLASS_COUNT, dimension), np.uint8)
     bounds, row_counts = np.empty((2, dimension), np.float32), np.array(is_requested, np.int64)
     header = bounds.view(np.uint8).reshape(COMPACT_HEADER_ROW_COUNT, dimension)
-    _compact_tile(tile, np.empty(dimension), bounds, header, output, row_counts, algorithm_version)
+    _compact_tile(tile, np.empty(dimension), bounds, header, output, row_counts, checks_steps)
     # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
     data = output.data.cast("B")
     return [
@@ -52,7 +50,7 @@ def _compact_tile(
     header: Levels,
     output: Levels,
     row_counts: Integers,
-    algorithm_version: int,
+    checks_steps: bool,
 ) -> None:
     """Encode the sites whose `row_counts` is 1, and set it to the number of `output` rows.
 
@@ -66,7 +64,7 @@ def _compact_tile(
         if count >= _MIN_ROW_COUNT:
             levels = output[site, COMPACT_HEADER_ROW_COUNT:]
             is_compact = _compact_rows(rows, factors, bounds, levels)
-            if algorithm_version >= 4:
+            if checks_steps:
                 is_compact = is_compact and _are_steps_safe(rows, bounds[0], bounds[1])
         row_counts[site] = COMPACT_HEADER_ROW_COUNT + count if is_compact else 0
         for row in range(COMPACT_HEADER_ROW_COUNT * is_compact):

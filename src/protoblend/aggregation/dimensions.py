@@ -7,6 +7,7 @@ from typing import TypeVar
 from protoblend.aggregation.peer.cold_start import Tag, list_required_tags
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT
 from protoblend.aggregation.peer.search.type_names import normalize_tags
+from protoblend.aggregation.versions import Stages
 from protoblend.protocol.uploads import Upload
 
 Key = TypeVar("Key", bound=Hashable)
@@ -19,11 +20,11 @@ class DefaultDimensions:
     sites of its space, because only those can be its peers.
     """
 
-    def __init__(self, references: Collection[Upload], algorithm_version: int) -> None:
+    def __init__(self, references: Collection[Upload], stages: Stages) -> None:
         counts = Counter((item.space, item.dimension) for item in references if item.dimension)
         self._by_space = _select_most_common(counts, 1)
         self._by_tags: dict[tuple[str, tuple[Tag, ...]], int] = {}
-        if algorithm_version >= 4 and len(counts) > len(self._by_space):
+        if stages.chooses_dimension_by_tags and len(counts) > len(self._by_space):
             peers = [upload for upload in references if upload.classes]
             counts = Counter((peer.space, peer.dimension) for peer in peers)
             self._by_space |= _select_most_common(counts, 1)

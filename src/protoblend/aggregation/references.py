@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Integers, mix_bits
+from protoblend.aggregation.versions import STAGES
 from protoblend.protocol import sketches as fields
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.sketches import MEAN_ONLY_EVIDENCE, Sketches, compute_sketch
@@ -19,7 +20,7 @@ from protoblend.protocol.uploads import Upload
 
 Flags = NDArray[np.bool_]
 
-FIRST_REFERENCE_VERSION = 3
+FIRST_REFERENCE_VERSION = min(key for key, stages in STAGES.items() if stages.samples_references)
 REFERENCE_COUNT_PARAMETER = "reference_count"
 REFERENCE_COUNT_RANGE = (1, 2**20)
 # The baselines average over all holders, which a smaller sample estimates well enough.
@@ -48,7 +49,7 @@ _MAX_GROUP_RANK = (1 << 19) - 1
 
 def select_references(record: RoundRecord, site_ids: Sequence[str], sketches: Sketches) -> Flags:
     """Mark the reference sites among a closed round's effective receipts, by ascending site id."""
-    if record.algorithm_version < FIRST_REFERENCE_VERSION:
+    if not STAGES[record.algorithm_version].samples_references:
         return np.ones(len(site_ids), np.bool_)
     if len(sketches) != len(site_ids):
         raise ValueError(f"sketches has {len(sketches)} entries, but site_ids has {len(site_ids)}")
@@ -65,7 +66,7 @@ def predict_references(record: RoundRecord, sketches: Sketches, scale: float) ->
 
     `scale` multiplies the size of the set: a margin, times the share of receipts that has arrived.
     """
-    if record.algorithm_version < FIRST_REFERENCE_VERSION:
+    if not STAGES[record.algorithm_version].samples_references:
         return np.ones(len(sketches), np.bool_)
     evidence = fields.EVIDENCE.extract_values(sketches)
     return mark_references(record, evidence, sketches.__getitem__, scale)
@@ -75,7 +76,7 @@ def select_reference_uploads(
     record: RoundRecord, uploads: Mapping[str, Upload]
 ) -> Mapping[str, Upload]:
     """Return those of a closed round's `uploads` that `select_references` marks."""
-    if record.algorithm_version < FIRST_REFERENCE_VERSION:
+    if not STAGES[record.algorithm_version].samples_references:
         return uploads
     site_ids = sorted(itertools.filterfalse(set(record.excluded_sites).__contains__, uploads))
     evidence = np.array([_bound_evidence(uploads[site_id]) for site_id in site_ids], np.int64)
@@ -114,7 +115,7 @@ def mark_references(
 
 def has_sample_size(record: RoundRecord, references: Mapping[str, Upload]) -> bool:
     """Return whether `references` has as many labelled sites as a sampled reference set."""
-    if record.algorithm_version < FIRST_REFERENCE_VERSION:
+    if not STAGES[record.algorithm_version].samples_references:
         return False
     labelled_count = sum(bool(upload.classes) for upload in references.values())
     return labelled_count == int(_get_reference_count(record))
@@ -144,7 +145,7 @@ def _sample_labelled(sketches: Sketches, count: int, record: RoundRecord) -> Fla
         _mark_smallest(
             is_sampled, _measure_frequencies(sketches, priorities), int(_RARE_SHARE * count)
         )
-        if record.algorithm_version >= fields.FIRST_HIGHEST_CLASS_VERSION:
+        if STAGES[record.algorithm_version].samples_highest_classes:
             ranks = _rank_by_highest_class(sketches, strata, priorities)
             _mark_smallest(is_sampled, ranks, int(_CLASS_SHARE * count))
     _mark_smallest(is_sampled, _rank_in_groups(spaces, priorities), count - int(is_sampled.sum()))

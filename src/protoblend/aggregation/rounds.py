@@ -12,6 +12,7 @@ from protoblend.aggregation.references import has_sample_size, select_reference_
 from protoblend.aggregation.sites import NO_HOLDER_REASON, TILE_SIZE
 from protoblend.aggregation.spaces import Batch, BlendTile, PreparedSpace, SpaceKey
 from protoblend.aggregation.strategies import select_parameters, validate_parameters
+from protoblend.aggregation.versions import STAGES
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.explanations import ClassExplanation, PeerWeight
 from protoblend.protocol.rounds import RoundRecord
@@ -149,4 +150,4 @@ class PreparedRound:
 
     @functools.cached_property
     def _default_dimensions(self) -> DefaultDimensions:
-        return DefaultDimensions(self._references.values(), self._record.algorithm_version)
+        return DefaultDimensions(self._references.values(), STAGES[self._record.algorithm_version])

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel
+from protoblend.aggregation.versions import Stages
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import ALL_ROOM_TYPES
@@ -51,8 +52,7 @@ class SiteTable:
     tags: list[dict[str, str]]
     # Keeps the memory behind `addresses` alive.
     owner: object
-    # Selects the variant of the rule that every step applies to these sites.
-    algorithm_version: int
+    stages: Stages
 
     def list_holders(self, label: int) -> Integers:
         """Return the sites whose class `label` other sites may use, ascending."""
@@ -132,7 +132,7 @@ def split_evenly(sites: Integers, max_size: int) -> list[Integers]:
 
 
 def build_site_table(
-    uploads: Sequence[Upload], dimension: int, excluded_sites: list[int], algorithm_version: int
+    uploads: Sequence[Upload], dimension: int, excluded_sites: list[int], stages: Stages
 ) -> SiteTable:
     """Return the table of `uploads`, each of which has `dimension` or no rows."""
     shape = len(uploads), CLASS_COUNT
@@ -145,7 +145,7 @@ def build_site_table(
         excluded_sites,
         [],
         uploads,
-        algorithm_version,
+        stages,
     )
     for start in range(0, len(uploads), BATCH_SIZE):
         batch = slice(start, start + BATCH_SIZE)
@@ -181,7 +181,7 @@ def _add_uploads(table: SiteTable, uploads: Sequence[Upload], sites: slice) -> b
         row_counts += struct.pack(f"{len(lengths)}q", *lengths)
         pointers += _pack_addresses(payloads)
         mean_pointers += _pack_addresses(means)
-    if table.algorithm_version >= 2:
+    if table.stages.reads_means:
         table.mean_addresses[sites] = np.frombuffer(mean_pointers, np.int64)
     return _fill_table(
         np.frombuffer(labels, np.uint8),
@@ -255,10 +255,10 @@ def invert_counts(sample_counts: Floats) -> Floats:
 def invert_shared_counts(table: SiteTable) -> Floats:
     """Return `invert_counts` of the sample counts from which other sites' support is computed.
 
-    A site's counts are its occupancy histogram. From algorithm version 3, all of its classes
+    A site's counts are its occupancy histogram. With `hides_counts`, all of its classes
     therefore have its mean count, rounded down to a power of two.
     """
-    if table.algorithm_version < 3:
+    if not table.stages.hides_counts:
         return invert_counts(table.sample_counts)
     # The counts are integers, so their sums are exact in any order.
     totals = np.minimum(table.sample_counts, SAMPLE_COUNT_CAP).sum(axis=1)

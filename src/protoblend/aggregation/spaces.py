@@ -24,6 +24,7 @@ from protoblend.aggregation.sites import (
     split_evenly,
 )
 from protoblend.aggregation.strategies import prepare_space
+from protoblend.aggregation.versions import STAGES
 from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, Blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import NO_ROOM_TYPE, compute_room_type_bucket
@@ -33,8 +34,6 @@ from protoblend.protocol.uploads import ROOM_TYPE_TAG, Upload
 # A space's name and dimension.
 SpaceKey = tuple[str, int]
 
-_FIRST_COMPACT_VERSION = 3
-_FIRST_ROOM_TYPE_DIGEST_VERSION = 5
 # A site that holds fleet deviations gets new ones once in this many rounds.
 _DEVIATIONS_INTERVAL_ROUNDS = 6
 # Every positive float with 3 significant bits, by its bit pattern after this shift.
@@ -57,6 +56,7 @@ class PreparedSpace:
     ) -> None:
         self.site_ids = site_ids = sorted(uploads)
         self._record = record
+        self._stages = stages = STAGES[record.algorithm_version]
         self._name, dimension = key
         self._input_digest = input_digest
         self._settings_digest = _compute_settings_digest(record)
@@ -71,11 +71,11 @@ class PreparedSpace:
             for site_id in record.excluded_sites
             if site_id in uploads
         ]
-        table = build_site_table(ordered, dimension, excluded_sites, record.algorithm_version)
+        table = build_site_table(ordered, dimension, excluded_sites, stages)
         get_indices = start_call(
             lambda: {site_id: index for index, site_id in enumerate(site_ids)}, thread_count
         )
-        has_deviations = record.algorithm_version >= 2 and record.strategy == "peer"
+        has_deviations = stages.describes_round and record.strategy == "peer"
         sample = [ordered[site] for site in sample_sites(table) if has_deviations]
         get_deviations = start_call(lambda: compute_fleet_deviations(sample), thread_count)
         self._factory = prepare_space(record.strategy, record.parameters, table, thread_count)
@@ -93,7 +93,7 @@ class PreparedSpace:
             else:
                 reference_ids.append(site_id)
                 indices.append(index)
-        other_table = build_site_table(others, table.dimension, [], table.algorithm_version)
+        other_table = build_site_table(others, table.dimension, [], table.stages)
         recipients = list_recipients(table, np.array(indices, np.int64), other_table)
         blender = self._factory(recipients, thread_count)
         return Batch(self, blender, reference_ids + other_ids, recipients.table.tags)
@@ -102,9 +102,8 @@ class PreparedSpace:
         self, site_ids: list[str], site_tags: list[dict[str, str]], tile: TileBlends
     ) -> list[Blend]:
         """Return the blends in `tile`, each with the fields that its site's tags ask for."""
-        can_compact = self._record.algorithm_version >= _FIRST_COMPACT_VERSION
-        is_compact = [can_compact and COMPACT_TAG in tags for tags in site_tags]
-        compact_rows = compact_blends(tile, is_compact, self._record.algorithm_version)
+        is_compact = [self._stages.compacts_blends and COMPACT_TAG in tags for tags in site_tags]
+        compact_rows = compact_blends(tile, is_compact, self._stages.checks_compact_steps)
         # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
         values, dimension = tile.rows.ravel().data, tile.rows.shape[2]
         is_filled = tile.support > 0
@@ -192,7 +191,8 @@ def _list_classes(class_mask: int) -> tuple[int, ...]:
 
 def _compute_settings_digest(record: RoundRecord) -> str:
     """Return a digest of what an operator can correct."""
-    if record.algorithm_version < 2:
+    stages = STAGES[record.algorithm_version]
+    if not stages.describes_round:
         # No record below feature level 4 has a marker, so those rounds keep their bytes.
         markers = [
             item for item in record.excluded_sites if item.startswith(WITHDRAWAL_MARKER_PREFIX)
@@ -200,7 +200,7 @@ def _compute_settings_digest(record: RoundRecord) -> str:
         return _hash_fields(tuple(markers)) if markers else ""
     parameters = sorted((name, float(value)) for name, value in record.parameters.items())
     withdrawals: object = sorted(record.excluded_sites)
-    if record.algorithm_version >= 3:
+    if stages.digests_withdrawal_round:
         # An upgrade voids earlier blends too: the former rule may have given a site unlike peers.
         withdrawals = record.algorithm_version, record.first_valid_round or 0
     return _hash_fields((record.strategy, parameters, withdrawals))
@@ -208,7 +208,7 @@ def _compute_settings_digest(record: RoundRecord) -> str:
 
 def _compute_room_type_digest(record: RoundRecord, bucket: int) -> str:
     """Return the `settings_digest` of a cluster whose only withdrawals were in `bucket`."""
-    if bucket == NO_ROOM_TYPE or record.algorithm_version < _FIRST_ROOM_TYPE_DIGEST_VERSION:
+    if bucket == NO_ROOM_TYPE or not STAGES[record.algorithm_version].digests_room_types:
         return ""
     first_valid_round = record.get_first_valid_round(bucket)
     return _compute_settings_digest(replace(record, first_valid_round=first_valid_round))

@@ -14,9 +14,10 @@ from protoblend.aggregation.references import (
     REFERENCE_COUNT_RANGE,
 )
 from protoblend.aggregation.sites import Blender, Recipients, SiteTable
+from protoblend.aggregation.versions import STAGES
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 
-SUPPORTED_ALGORITHM_VERSIONS = frozenset(range(1, NEWEST_ALGORITHM_VERSION + 1))
+SUPPORTED_ALGORITHM_VERSIONS = frozenset(STAGES)
 
 # Takes the recipients and a thread count.
 BlenderFactory = Callable[[Recipients, int], Blender]

@@ -201,11 +201,11 @@ class PeerBlender:
     ) -> Iterator[tuple[int, Tile, int]]:
         """Like `_blend_occupied`, for `sites` whose blends in `tile` have some occupied classes.
 
-        It applies from algorithm version 5, if most of the peers that set a site's bandwidth hold
+        It applies if most of the peers that set a site's bandwidth hold
         only class 0 and its cohort has more classes. The fleet scale omits such peers too.
         """
         fleet, scales = self._space.fleet, self._space.occupied_scales
-        if scales is None or fleet.algorithm_version < 5:
+        if scales is None or not fleet.stages.searches_wider:
             return
         filled = (tile.blends.support > 0) @ CLASS_BITS
         nearest = tile.selection.keys[0, :, : rule.BANDWIDTH_RANK] & SITE_MASK
@@ -259,7 +259,7 @@ class PeerBlender:
         queries, indices = self._rows.select_sites(sites), self._reference_indices[sites]
         scales = scales or space.local_scales
         keys = scales.compute_keys(panels, queries, indices)
-        if space.fleet.algorithm_version >= 4:
+        if space.fleet.stages.raises_limits:
             types, masks = self._get_types(sites), self._table.class_masks[sites]
             if scales is space.occupied_scales:
                 keys[~scales.mark_cohorts(self._find_cohorts(sites, scales), panels)] = NO_PEER_KEY
@@ -301,17 +301,17 @@ class PeerBlender:
         )
         reach = Reach(limits * preferences.limit_factors, preferences.bandwidth_factors, is_inside)
         own_types = SiteTypes._make(values[sites] for values in self._room_types)
-        if fleet.algorithm_version >= 4:
+        if fleet.stages.checks_other_types:
             # Empty rooms of all types can look alike, so only a mean can refute a site's tag.
             own_types.has_cohort[~self._has_mean[sites]] = False
         has_limits = parameters.room_type_penalty > 0
-        is_strict = has_limits and fleet.algorithm_version >= 3
+        is_strict = has_limits and fleet.stages.presumes_tags
         # Without an occupied class, a site cannot check a blend against its own labels.
         needs_own_type = ~queries.addresses[:, 1:CLASS_COUNT].any(axis=1) & is_strict
         needs_own_type &= types.is_trusted | ~own_types.has_cohort
         peer_types = types.indices[peers]
         peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
-        if is_strict and fleet.algorithm_version >= 4:
+        if is_strict and fleet.stages.checks_other_types:
             # A local scale applies only within the site's type.
             other_limits = self._compute_limits(sites, fleet) * preferences.limit_factors
             limit_other_types(keys, own_types.indices, peer_types, other_limits, types.is_trusted)
@@ -319,7 +319,7 @@ class PeerBlender:
             is_other = mark_other_types(own_types.indices, peer_types)
             remove_unlike_curves(keys, is_other, queries, peer_rows, weights)
         penalize_keys(keys, own_types, needs_own_type, peer_types, reach.limits, preferences)
-        if fleet.algorithm_version >= 4:
+        if fleet.stages.checks_other_types:
             checked_types = np.where(needs_own_type, own_types.indices, NO_TYPE)
             remove_unlike_types(keys, checked_types, peer_types, reach.limits, peer_rows, weights)
         tile = blend_tile(fleet, own, peers, keys, reach, is_offset_only, output)

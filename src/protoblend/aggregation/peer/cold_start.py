@@ -112,7 +112,7 @@ class TagBlender:
         fleet: Fleet,
         room_types: RoomTypes | None,
     ) -> None:
-        self._table = table
+        self._table, self._stages = table, table.stages
         self._signatures = signatures
         self._peer_rows = peer_rows
         self._fleet = fleet
@@ -157,11 +157,11 @@ class TagBlender:
         return self._blend_keys(match.search._replace(keys=keys), own, is_offset_only)
 
     def _find_match(self, site_tags: dict[str, str]) -> _Match | None:
-        """Return the first match. From algorithm version 4, prefer one with an occupied class."""
+        """Return the first match. With `searches_occupied`, prefer one with an occupied class."""
         fallback = None
         for tags in list_required_tags(site_tags):
             match = self._get_match(tags)
-            if match and (match.has_occupied_class or self._table.algorithm_version < 4):
+            if match and (match.has_occupied_class or not self._stages.searches_occupied):
                 return match
             fallback = fallback or match
         return fallback
@@ -172,14 +172,15 @@ class TagBlender:
         return self._matches[tags]
 
     def _match_tags(self, tags: tuple[Tag, ...]) -> _Match | None:
-        version, peers = self._table.algorithm_version, self._find_peers(tags)
+        peers = self._find_peers(tags)
         is_occupied = self._table.class_masks[peers] & rule.OCCUPIED_MASK != 0
         if ROOM_TYPE_TAG not in dict(tags):
             # A minority with occupied classes may be rooms of another type.
-            is_minority = version >= 5 and is_occupied.sum() < _MIN_OCCUPIED_SHARE * len(peers)
+            is_minority = is_occupied.sum() < _MIN_OCCUPIED_SHARE * len(peers)
+            is_minority &= self._stages.checks_cold_start_peers
             return self._blend_median(peers[~is_occupied] if is_minority else peers)
         match = self._blend_median(peers)
-        if version < 4 or (match and match.has_occupied_class):
+        if not self._stages.searches_occupied or (match and match.has_occupied_class):
             return match
         return self._blend_median(peers[is_occupied], uses_own_scale=True) or match
 
@@ -213,16 +214,16 @@ class TagBlender:
         parameters = self._fleet.parameters
         if len(peers) < parameters.min_cold_start_peers:
             return None
-        if self._table.algorithm_version >= 4 and is_faulty_pair(self._fleet.curves, peers):
+        if self._stages.screens_holders and is_faulty_pair(self._fleet.curves, peers):
             return None
-        if self._table.algorithm_version >= 5 and is_distant_pair(self._fleet.curves, peers):
+        if self._stages.checks_cold_start_peers and is_distant_pair(self._fleet.curves, peers):
             return None
-        if self._table.algorithm_version >= 2:
+        if self._stages.searches_cells:
             max_count = max(parameters.all_pairs_limit, parameters.candidate_count)
             peers = sample_evenly(peers, int(max_count))
         centroid = Centroids(self._signatures, [peers])
         panels = build_panels(self._peer_rows, peers)
-        if self._table.algorithm_version >= 4:
+        if self._stages.screens_holders:
             # The median of fewer rows can be a faulty one, from which correct holders are far.
             is_robust = np.rint(centroid.rows.weights * len(peers)) >= MIN_MEDIAN_COUNT
             if is_robust.any():

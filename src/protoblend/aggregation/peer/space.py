@@ -44,17 +44,16 @@ class PeerSpace:
     def __init__(
         self, table: SiteTable, parameters: rule.PeerParameters, thread_count: int
     ) -> None:
-        self._table = table
-        # Before algorithm version 4, room types apply only if a mean can check some tag.
+        self._table, stages = table, table.stages
         has_types = table.mean_addresses.any() or (
-            table.algorithm_version >= 4 and any(ROOM_TYPE_TAG in tags for tags in table.tags)
+            stages.checks_other_types and any(ROOM_TYPE_TAG in tags for tags in table.tags)
         )
         get_room_types = start_call(
             lambda: RoomTypes(table, thread_count) if has_types else None, thread_count
         )
         self.signatures = signatures = Signatures(table, parameters, thread_count)
         uses_cells = (
-            table.algorithm_version >= 2
+            stages.searches_cells
             and len(table.addresses) > parameters.all_pairs_limit
             and len(signatures.peers) > parameters.candidate_count
         )
@@ -71,11 +70,11 @@ class PeerSpace:
         sample = signatures.rows.select_sites(statistics.sample)
         self._sample_search = CentroidSearch(signatures, sample, statistics, parameters, 1)
         self.room_types = get_room_types()
-        types = self.room_types if table.algorithm_version >= 3 else None
+        types = self.room_types if stages.presumes_tags else None
         # Whether a site of another room type is a peer only if its count curve is similar.
         self.compares_curves = (
             types is not None
-            and table.algorithm_version >= 4
+            and stages.checks_other_types
             and is_scale_between_types(types.indices[signatures.peers])
         )
         site_types = types.indices if types else np.full(len(noise), NO_TYPE)
@@ -89,7 +88,7 @@ class PeerSpace:
         )
         # None if no row is outside its range.
         self.cohort_ranges: CohortRanges | None = None
-        if table.algorithm_version >= 5:
+        if stages.checks_cohort_ranges:
             ranges = CohortRanges(table, site_types, scale_sites.feature_weights)
             self.fleet = self.fleet._replace(
                 outside_masks=ranges.outside_masks, max_scales=ranges.max_scales
@@ -103,7 +102,7 @@ class PeerSpace:
         # For a second search without the peers that hold only class 0. None if it cannot differ.
         self.occupied_scales: LocalScales | None = None
         holders = signatures.peers[table.class_masks[signatures.peers] & rule.OCCUPIED_MASK != 0]
-        if table.algorithm_version >= 4 and 0 < len(holders) < len(signatures.peers):
+        if stages.searches_occupied and 0 < len(holders) < len(signatures.peers):
             # A site that the search omits cannot confirm that two holders are one cohort.
             cohorts, sizes, indices = index_cohorts(table, site_types, holders)
             scale_sites = scale_sites._replace(
@@ -164,12 +163,12 @@ def _describe_fleet(
     inverse_counts = invert_shared_counts(table)
     arrays = table.addresses, rows.weights, inverse_counts, rows.squared_norms, holders
     map_ranges(functools.partial(_fill_holders, *arrays), site_count, BATCH_SIZE, thread_count)
-    screened = table if table.algorithm_version >= 4 else table.select_sites(np.arange(0))
+    screened = table if table.stages.screens_holders else table.select_sites(np.arange(0))
     curves = measure_curves(screened, rows.quantizer.feature_weights, thread_count)
     # The scale of two peers is their distance, which would admit a faulty one.
-    has_scale = table.algorithm_version < 4 or not is_faulty_pair(curves, statistics.sample)
+    has_scale = not table.stages.screens_holders or not is_faulty_pair(curves, statistics.sample)
     return Fleet(
-        table.algorithm_version,
+        table.stages,
         rule.widen_cutoff(parameters, statistics.fleet_scale, statistics.typical_distance),
         statistics.fleet_scale if has_scale else 0.0,
         np.minimum(rows.quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),

@@ -68,13 +68,13 @@ def mask_class(
     is_suspect: bool,
     is_checked: bool,
     feature_weights: Rows,
-    algorithm_version: int,
+    is_bounded: bool,
 ) -> None:
     """Add uniform noise to the blended `row` of `label`. `records` are its main holder's.
 
     The noise's norm is `strength` times the distance between neighboring sites, or between the
-    holder's adjacent classes if that is smaller, as it is in a fleet of unlike sites. From version
-    2 on it has lower bounds, because either distance can be 0.
+    holder's adjacent classes if that is smaller, as it is in a fleet of unlike sites. If it
+    `is_bounded`, it has lower bounds, because either distance can be 0.
 
     If the holder `is_suspect`, its distant classes do not set those bounds. Nor do its adjacent
     ones if the row `is_checked` against another site's.
@@ -85,7 +85,7 @@ def mask_class(
     squared_norm = min(fleet_scale, step)
     if is_suspect:
         span = min(span, fleet_scale if is_checked else max(fleet_scale, step))
-    if algorithm_version >= 2:
+    if is_bounded:
         scale = fleet_scale if fleet_scale > 0 else span
         # `span` only limits the lower bound, since one wrong class can make it arbitrarily large.
         lower_bound = _MIN_DISTANCE_SHARE * min(max(scale, step), span)
@@ -94,10 +94,10 @@ def mask_class(
     amplitude = np.float32(strength) * np.sqrt(3.0 * squared_norm / dimension) * 2.0**-63
     min_share = _MIN_VALUE_SHARE if squared_norm > 0 else _FALLBACK_VALUE_SHARE
     # The amplitude is part of the seed, because two multiples of the same noise would reveal it.
-    seed = _hash_row(prototype, np.float64(amplitude * (algorithm_version == 1)).view(np.uint64))
+    seed = _hash_row(prototype, np.float64(amplitude * (not is_bounded)).view(np.uint64))
     for index in range(dimension):
         counter = seed + np.uint64(index) * _COUNTER_STEP
-        if algorithm_version == 1:
+        if not is_bounded:
             noise = np.int64(mix_bits(counter)) * amplitude / feature_weights[index]
         else:
             magnitude = abs(np.float64(prototype[index]))

@@ -55,6 +55,7 @@ from protoblend.aggregation.peer.search.selection import (
     select_holders,
 )
 from protoblend.aggregation.sites import TileBlends
+from protoblend.aggregation.versions import Stages
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import ALL_ROOM_TYPES
 
@@ -62,7 +63,7 @@ from protoblend.protocol.room_types import ALL_ROOM_TYPES
 class Fleet(NamedTuple):
     """The kernel's input arrays for the reference sites of a space."""
 
-    algorithm_version: int
+    stages: Stages
     parameters: PeerParameters
     scale: float
     feature_weights: Rows
@@ -71,9 +72,9 @@ class Fleet(NamedTuple):
     holders: NDArray[np.void]
     # `[site, ...]`
     summaries: Rows
-    # Without sites before algorithm version 4.
+    # Without sites unless `screens_holders`.
     curves: Curves
-    # `[site]`: see `CohortRanges`. They have no effect before algorithm version 5.
+    # `[site]`: see `CohortRanges`. They need `checks_cohort_ranges`.
     outside_masks: Integers
     max_scales: Floats
     # `[site]`: from the uploaded tag, by which a withdrawal finds it, and not the inferred type.
@@ -153,7 +154,7 @@ def blend_tile(
     )
     masks = ClassMasks(fleet.class_masks, fleet.class_masks[peers])
     _select_peers(fleet, keys, reach, masks, tile)
-    if fleet.algorithm_version >= 4:
+    if fleet.stages.screens_holders:
         had_holders = tile.selection.counts > 0
         candidates = Candidates(
             keys, masks.by_column, reach.limits, reach.is_inside, fleet.outside_masks
@@ -245,7 +246,7 @@ def _sum_class(
                 work.buffer, weights, is_suspect, rows[query, label], work.couplings[query, label]
             )
             # A site that holds the class may be one of the copies, and must get it back unchanged.
-            merges_copies = fleet.algorithm_version >= 2 and own.addresses[query, label] == 0
+            merges_copies = fleet.stages.bounds_masking and own.addresses[query, label] == 0
             work.dominant_ranks[query, label], work.dominant_weights[query, label] = (
                 find_dominant_holder(weights, work.holders.squared_norms, merges_copies)
             )
@@ -277,7 +278,7 @@ def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Wor
                 work.is_suspect[label, query, rank],
                 is_checked,
                 fleet.feature_weights,
-                fleet.algorithm_version,
+                fleet.stages.bounds_masking,
             )
     own_rows = OwnRows(own.addresses[query], own.reliabilities[query], own.inverse_counts[query])
     is_offset_only = work.is_offset_only[query]
@@ -287,7 +288,7 @@ def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Wor
     row_count = 0
     for label in range(CLASS_COUNT):
         if support[label] > 0:
-            if fleet.algorithm_version >= 3:
+            if fleet.stages.hides_counts:
                 support[label] = round_support(support[label])
             source, target = work.blend[label], rows[row_count]
             for index in range(len(target)):

@@ -197,7 +197,7 @@ class Cells:
         self._remote_search = search
         lists = _list_by_rank(search, remote_peers, max_count)
         self._lists += [[sites] for sites in lists]
-        if signatures.algorithm_version >= 5:
+        if signatures.stages.links_remote_sites:
             self._link_lists = [sites[: int(max_count * _LINK_SEARCH_SHARE)] for sites in lists]
             self._join_linked_sites(signatures, remote_peers, relative_noise, thread_count)
 

@@ -37,7 +37,7 @@ def compute_refined_keys(
 ) -> Integers:
     """Return the result of `compute_keys`, which is refined from algorithm version 4."""
     keys, levels = compare_rows(panels, queries, own_sites, parameters)
-    if signatures.algorithm_version < 4 or not keys.size:
+    if not signatures.stages.refines_distances or not keys.size:
         return keys
     squared_steps = np.zeros(len(keys))
     _sum_squared_steps(levels, queries.weights, squared_steps)

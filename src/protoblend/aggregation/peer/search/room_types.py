@@ -67,11 +67,8 @@ class RoomTypes:
     """
 
     def __init__(self, table: SiteTable, thread_count: int) -> None:
-        # Whether a tag stands until the signal contradicts it. Before algorithm version 3, a tag
-        # has little effect until the signal confirms it.
-        self._presumes_tags = table.algorithm_version >= 3
-        # Whether names match in case and punctuation alone. Version 3 also corrects misspellings.
-        self._normalizes_names = table.algorithm_version >= 4
+        self._presumes_tags = table.stages.presumes_tags
+        self._normalizes_names = table.stages.normalizes_names
         names = dict.fromkeys(tags.get(ROOM_TYPE_TAG) for tags in table.tags)
         self._names = [name for name in names if name is not None]
         if self._normalizes_names:

@@ -42,7 +42,7 @@ class Signatures:
         self, table: SiteTable, parameters: rule.PeerParameters, thread_count: int
     ) -> None:
         self.dimension = table.dimension
-        self.algorithm_version = table.algorithm_version
+        self.stages = table.stages
         # The sites that other sites may use, ascending.
         self.peers = np.flatnonzero(table.class_masks)
         has_means = bool(table.mean_addresses.any())

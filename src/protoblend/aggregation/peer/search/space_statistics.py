@@ -34,7 +34,7 @@ _MIN_COARSE_PEER_COUNT = 512
 # class is below this share of the site's bandwidth. See journal/exact-arithmetic.md.
 _MAX_COARSE_ERROR = 0.01
 _COARSE_SITE_SHARE = 0.95
-# In order of speed. The first needs algorithm version 3.
+# In order of speed. The first needs `tries_narrow_levels`.
 _COARSE_PRECISIONS: tuple[Precision, ...] = ("narrow", "coarse")
 # The peers that one thread packs at a time, if the space's panels are not kept.
 _BLOCK_SIZE = 2048
@@ -84,7 +84,7 @@ def estimate_space_statistics(
         return statistics, bool(resolved_count >= _COARSE_SITE_SHARE * len(sample))
 
     if len(signatures.peers) >= _MIN_COARSE_PEER_COUNT:
-        for precision in _COARSE_PRECISIONS[signatures.algorithm_version < 3 :]:
+        for precision in _COARSE_PRECISIONS[not signatures.stages.tries_narrow_levels :]:
             statistics, is_resolved = build_statistics(precision)
             if is_resolved:
                 return statistics
@@ -134,7 +134,7 @@ def _scan_peers(
     compare, range_size = functools.partial(compare_sample, panels), -(-len(sample) // thread_count)
     keys = np.concatenate(map_ranges(compare, len(sample), range_size, thread_count))
     nearest_samples[panels.group_sites.ravel()[: len(peers)]] = keys.argmin(axis=0)[: len(peers)]
-    if signatures.algorithm_version >= 4 and 2 < len(peers) <= rule.BANDWIDTH_RANK + 1:
+    if signatures.stages.screens_holders and 2 < len(peers) <= rule.BANDWIDTH_RANK + 1:
         keys = _remove_remote_peer(np.sort(keys)[:, : len(peers) - 1])
     return panels, nearest_samples, compute_bandwidths(keys)
 
