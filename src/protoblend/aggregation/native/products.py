@@ -37,6 +37,7 @@ from protoblend.aggregation.native.simd import (
 # A block of 6 rows by 4 panels fills 24 of the 32 AVX-512 registers; 6 by 1 fills 12 of AVX2's 16.
 BLOCK_ROW_COUNT = 6
 BLOCK_PANEL_COUNT = 4
+LEVEL_STEP = 2 * LANE_COUNT
 INT16_LAYOUT, BYTE_LAYOUT, NARROW_LAYOUT = range(3)
 # `vpmaddubsw` saturates unless twice the product of an offset level and a level fits in int16.
 MAX_NARROW_LEVEL = 90
@@ -140,8 +141,7 @@ def multiply_block(
     """
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        features = get_target_features(context)
-        width = 16 if "+avx512bw" in features else 8 if "+avx2" in features else 4
+        features, width = get_target_features(context), _get_vector_width(context)
         data = [
             emit_data_pointer(context, builder, array_type, array)
             for array_type, array in zip(signature.args[:4], arguments[:4], strict=True)
@@ -152,6 +152,44 @@ def multiply_block(
                 _emit_block(builder, data, shape, width, layout)
 
     return types.void(rows, biases, panels, output, types.int64), generate
+
+
+@define_intrinsic
+def multiply_levels(typing_context: Any, levels: Any, address: Any, is_wide: Any) -> Any:
+    """Return the dot product of the int16 `levels` and the int8, or if `is_wide` int16, `address`.
+
+    The length of `levels` is a multiple of LEVEL_STEP, and the product must fit in int32.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        row = context.make_array(levels)(context, builder, arguments[0])
+        width = _get_vector_width(context)
+        sum_type, level_type = ir.VectorType(INT32, width), ir.VectorType(INT16, 2 * width)
+        total = cgutils.alloca_once_value(builder, sum_type(None))
+        bounds = INT64(0), row.nitems, INT64(2 * width)
+        with builder.if_else(arguments[2]) as branches:
+            for branch, element in zip(branches, (INT16, INT8), strict=True):
+                with branch, cgutils.for_range_slice(builder, *bounds) as (index, _):
+                    other = builder.inttoptr(arguments[1], element.as_pointer())
+                    other_type = ir.VectorType(element, 2 * width)
+                    pointers = (
+                        emit_element_pointer(builder, row.data, index, level_type),
+                        emit_element_pointer(builder, other, index, other_type),
+                    )
+                    factors = [builder.sext(builder.load(p, align=1), level_type) for p in pointers]
+                    products = _emit_pair_products(builder, factors[0], factors[1], sum_type)
+                    builder.store(builder.add(builder.load(total), products), total)
+        return emit_call(
+            builder, f"llvm.vector.reduce.add.v{width}i32", INT32, [builder.load(total)]
+        )
+
+    return types.int32(levels, types.int64, types.boolean), generate
+
+
+def _get_vector_width(context: Any) -> int:
+    """Return the number of int32 lanes in the CPU's vectors."""
+    features = get_target_features(context)
+    return 16 if "+avx512bw" in features else 8 if "+avx2" in features else 4
 
 
 def _choose_layouts(features: set[str]) -> list[int]:

@@ -38,9 +38,12 @@ extending.register_model(_LanesType)(
 
 
 def allocate_aligned(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
-    """Return an uninitialized array that starts on a cache line, so vector loads do not split."""
+    """Return an uninitialized array that starts on a cache line, so vector loads do not split.
+
+    A kernel may read one cache line past its end.
+    """
     size_bytes = np.dtype(dtype).itemsize * math.prod(shape)
-    buffer = np.empty(size_bytes + _CACHE_LINE_SIZE_BYTES, np.uint8)
+    buffer = np.empty(size_bytes + 2 * _CACHE_LINE_SIZE_BYTES, np.uint8)
     start = -ctypes.addressof(ctypes.c_char.from_buffer(buffer.data)) % _CACHE_LINE_SIZE_BYTES
     return np.ndarray(shape, dtype, buffer.data, start)
 

@@ -8,11 +8,13 @@ from numpy.typing import NDArray
 from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
 from protoblend.aggregation.native.averaging import MAX_FLOAT32
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges, start_call
+from protoblend.aggregation.native.simd import allocate_aligned
 from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.alignment import summarize_sites
 from protoblend.aggregation.peer.blending.cohort_ranges import CohortRanges
 from protoblend.aggregation.peer.blending.curves import (
+    Curves,
     is_distant_pair,
     is_faulty_pair,
     measure_curves,
@@ -31,7 +33,7 @@ from protoblend.aggregation.peer.search.space_statistics import (
 )
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.peer.search.unlike_curves import is_scale_between_types
-from protoblend.aggregation.quantization import SiteRows
+from protoblend.aggregation.quantization import PeerRows, SiteRows
 from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts, invert_shared_counts
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import compute_room_type_bucket
@@ -159,12 +161,12 @@ def _describe_fleet(
     thread_count: int,
 ) -> Fleet:
     site_count, rows = len(table.addresses), statistics.peer_rows
-    holders = np.empty((CLASS_COUNT, site_count), HOLDER_DTYPE)
-    inverse_counts = invert_shared_counts(table)
-    arrays = table.addresses, rows.weights, inverse_counts, rows.squared_norms, holders
-    map_ranges(functools.partial(_fill_holders, *arrays), site_count, BATCH_SIZE, thread_count)
-    screened = table if table.stages.screens_holders else table.select_sites(np.arange(0))
-    curves = measure_curves(screened, rows.quantizer.feature_weights, thread_count)
+    holders = allocate_aligned((CLASS_COUNT, site_count), HOLDER_DTYPE)
+    curves = measure_curves(table, rows.quantizer.feature_weights, thread_count)
+    fill_range = functools.partial(
+        _fill_holders, rows, curves, invert_shared_counts(table), holders
+    )
+    map_ranges(fill_range, site_count, BATCH_SIZE, thread_count)
     # The scale of two peers is their distance, which would admit a faulty one.
     has_scale = not table.stages.screens_holders or not is_faulty_pair(curves, statistics.sample)
     return Fleet(
@@ -174,6 +176,7 @@ def _describe_fleet(
         np.minimum(rows.quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),
         table.class_masks.astype(np.int32),
         holders,
+        rows,
         summarize_sites(table, rows.weights, rows.quantizer, parameters.alignment, thread_count),
         curves,
         np.zeros(site_count, np.int64),
@@ -186,18 +189,21 @@ def _describe_fleet(
 
 @compile_kernel
 def _fill_holders(
-    addresses: Integers,
-    reliabilities: Floats,
+    rows: PeerRows,
+    curves: Curves,
     inverse_counts: Floats,
-    squared_norms: Floats,
     holders: NDArray[np.void],
     start: int,
     stop: int,
 ) -> None:
     for site in range(start, stop):
+        index = rows.starts[site]
         for label in range(CLASS_COUNT):
             record = holders[label, site]
-            record["address"] = addresses[site, label]
-            record["reliability"] = reliabilities[site, label]
+            record["address"], record["index"] = curves.addresses[site, label], index
+            record["reliability"] = rows.weights[site, label]
             record["inverse_count"] = inverse_counts[site, label]
-            record["squared_norm"] = squared_norms[site, label]
+            record["squared_norm"] = rows.squared_norms[site, label]
+            record["scale"] = rows.scales[site, label]
+            record["slope"], record["step"] = curves.slopes[site], curves.steps[site]
+            index += rows.masks[site] >> label & 1

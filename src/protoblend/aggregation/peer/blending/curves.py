@@ -133,6 +133,15 @@ def measure_curve(
 
 
 @compile_subroutine
+def compute_safe_curve(typical: TypicalCurve) -> tuple[float, float]:
+    """Return a slope and a step up to which no curve is steep, whatever its first class is."""
+    max_ratio = _MAX_SLOPE_COUNT * _MAX_SLOPE_COUNT
+    return max_ratio * (typical.step + typical.spacing), max_ratio * (
+        typical.slope + typical.spacing
+    )
+
+
+@compile_subroutine
 def is_curve_steep(
     curves: Curves, site: int, typical: TypicalCurve, first_label: float, tolerance: float
 ) -> bool:

@@ -20,7 +20,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows, compute_row_distance
-from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
+from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
+from protoblend.aggregation.native.products import LEVEL_STEP
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     count_trailing_zeros,
@@ -35,6 +36,12 @@ from protoblend.aggregation.peer.blending.curves import (
     is_curve_steep,
     measure_curve,
 )
+from protoblend.aggregation.peer.blending.prescreening import (
+    MAX_DEVIATION_RATIO,
+    Levels,
+    is_class_clean,
+    select_median,
+)
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
@@ -42,14 +49,13 @@ from protoblend.aggregation.peer.search.distances import (
     encode_key,
 )
 from protoblend.aggregation.peer.search.selection import Selection, insert_key
+from protoblend.aggregation.quantization import PeerRows
 from protoblend.protocol.limits import CLASS_COUNT
 
 # The median of this many rows is between two correct ones, whatever the third is.
 MIN_MEDIAN_COUNT = 3
 # The following are ratios of squared distances.
-# A row's deviation from the median, over the typical one plus the distance between near sites.
-_MAX_DEVIATION_RATIO = 16.0
-# That limit grows by up to this factor for a row with fewer samples than the nearest holders'.
+# MAX_DEVIATION_RATIO grows by up to this factor for fewer samples than the nearest holders have.
 _MAX_NOISE_RATIO = 16.0
 # The limits of a curve grow by this factor for a row on which two holders agree. It is finite,
 # since two sites can have the same fault.
@@ -86,10 +92,17 @@ class _Workspace(NamedTuple):
     values: Floats
     # `[result of measure_curve, sampled site]`
     curve_sample: Floats
+    # `[query]`: the fields of each TypicalCurve.
+    typical_curves: Floats
+    # `[query]`: bit c is set if `is_class_clean`.
+    clean_masks: Integers
+    median_levels: Levels
 
 
 def screen_holders(
     curves: Curves,
+    records: NDArray[np.void],
+    peers: PeerRows,
     own_addresses: Integers,
     candidates: Candidates,
     selection: Selection,
@@ -104,13 +117,18 @@ def screen_holders(
         np.empty(len(curves.feature_weights), np.float32),
         np.empty(max(selection.keys.shape[2], CLASS_COUNT)),
         np.empty((3, _STEP_SAMPLE_SIZE + 1)),
+        np.empty((len(own_addresses), len(TypicalCurve._fields))),
+        np.zeros(len(own_addresses), np.int64),
+        np.zeros(-(-len(curves.feature_weights) // LEVEL_STEP) * LEVEL_STEP, np.int16),
     )
-    _screen_holders(curves, own_addresses, candidates, selection, is_suspect, work)
+    _screen_holders(curves, records, peers, own_addresses, candidates, selection, is_suspect, work)
 
 
 @compile_kernel
 def _screen_holders(
     curves: Curves,
+    records: NDArray[np.void],
+    peers: PeerRows,
     own_addresses: Integers,
     candidates: Candidates,
     selection: Selection,
@@ -118,10 +136,30 @@ def _screen_holders(
     work: _Workspace,
 ) -> None:
     for query in range(len(own_addresses)):
-        own, mark = own_addresses[query], query + 1
-        typical = _measure_neighborhood(curves, own, selection, query, work)
-        spacing, step = typical.spacing, typical.step
+        typical = _measure_neighborhood(curves, own_addresses[query], selection, query, work)
+        for field in range(len(typical)):
+            work.typical_curves[query, field] = typical[field]
+    # Class by class, so that consecutive sites find their common peers' levels in the cache.
+    for label in range(CLASS_COUNT):
+        for query in range(len(own_addresses)):
+            keys = selection.keys[label, query, : selection.counts[label, query]]
+            is_clean = len(keys) >= MIN_MEDIAN_COUNT and is_class_clean(
+                records[label],
+                peers,
+                keys,
+                _get_typical_curve(work, query),
+                work.median_levels,
+                work.values,
+            )
+            for key in keys[: len(keys) * candidates.is_inside[query]]:
+                is_clean &= candidates.outside_masks[key & SITE_MASK] == 0
+            work.clean_masks[query] |= is_clean << label
+    for query in range(len(own_addresses)):
+        own, mark, typical = own_addresses[query], query + 1, _get_typical_curve(work, query)
+        spacing, step, has_suspect = typical.spacing, typical.step, False
         for label in range(CLASS_COUNT):
+            if work.clean_masks[query] >> label & 1:
+                continue
             keys = selection.keys[label, query, : selection.counts[label, query]]
             has_median, count = len(keys) >= MIN_MEDIAN_COUNT, 0
             are_agreed = False
@@ -130,7 +168,7 @@ def _screen_holders(
             elif len(keys) > 0 and _find_holders(candidates, query, label, work.holder_keys):
                 # Holders beyond the cutoff are less similar, so a row may differ by one more step.
                 wide_spacing = max(spacing, decode_distance(work.holder_keys[1]))
-                wide_spacing += step / _MAX_DEVIATION_RATIO
+                wide_spacing += step / MAX_DEVIATION_RATIO
                 _measure_excesses(curves, work.holder_keys, label, wide_spacing, work)
                 has_median = True
             elif len(keys) > 0 and work.holder_keys[1] < work.holder_keys[2]:
@@ -154,18 +192,24 @@ def _screen_holders(
                 outside_mask = candidates.outside_masks[site] * candidates.is_inside[query]
                 is_wrong |= outside_mask >> label & 1 != 0
                 if is_steep or is_wrong or outside_mask != 0:
-                    work.suspect_marks[site] = mark
+                    work.suspect_marks[site], has_suspect = mark, True
                 if not is_wrong:
                     keys[count] = keys[rank]
                     count += 1
             selection.counts[label, query] = count
             if count == 2 and not _are_rows_close(curves, keys, label, typical):
                 for key in keys[:count]:
-                    work.suspect_marks[key & SITE_MASK] = mark
-        for label in range(CLASS_COUNT):
+                    work.suspect_marks[key & SITE_MASK], has_suspect = mark, True
+        for label in range(CLASS_COUNT if has_suspect else 0):
             for rank in range(selection.counts[label, query]):
                 site = selection.keys[label, query, rank] & SITE_MASK
                 is_suspect[label, query, rank] = work.suspect_marks[site] == mark
+
+
+@compile_inline
+def _get_typical_curve(work: _Workspace, query: int) -> TypicalCurve:
+    fields = work.typical_curves[query]
+    return TypicalCurve(fields[0], fields[1], fields[2], fields[3])
 
 
 @compile_subroutine
@@ -173,7 +217,7 @@ def _are_rows_close(curves: Curves, keys: Integers, label: int, typical: Typical
     """Return whether the holders of the first two `keys` agree on the class `label`."""
     rows, first, second = curves.addresses[:, label], keys[0] & SITE_MASK, keys[1] & SITE_MASK
     distance = compute_row_distance(rows[first], rows[second], curves.feature_weights)
-    return distance <= _MAX_DEVIATION_RATIO * typical.spacing + typical.step
+    return distance <= MAX_DEVIATION_RATIO * typical.spacing + typical.step
 
 
 @compile_subroutine
@@ -241,23 +285,16 @@ def _measure_excesses(
     second_row = view_row(addresses[second], len(median_row))
     third_row = view_row(addresses[third], len(median_row))
     for index in range(len(median_row)):
-        median_row[index] = _select_median(first_row[index], second_row[index], third_row[index])
+        median_row[index] = select_median(first_row[index], second_row[index], third_row[index])
     median_address = int(np.int64(median_row.ctypes.data))
     for rank in range(len(keys)):
         address = addresses[keys[rank] & SITE_MASK]
         deviations[rank] = compute_row_distance(address, median_address, curves.feature_weights)
-    limit = _MAX_DEVIATION_RATIO * (_find_lower_median(deviations) + spacing)
-    sample_count = _select_median(sample_counts[first], sample_counts[second], sample_counts[third])
+    limit = MAX_DEVIATION_RATIO * (_find_lower_median(deviations) + spacing)
+    sample_count = select_median(sample_counts[first], sample_counts[second], sample_counts[third])
     for rank in range(len(keys)):
         noise_ratio = sample_count / sample_counts[keys[rank] & SITE_MASK]
         deviations[rank] -= limit * min(max(noise_ratio, 1.0), _MAX_NOISE_RATIO)
-
-
-@compile_subroutine
-def _select_median(first: float, second: float, third: float) -> float:
-    lower, upper = (first, second) if first < second else (second, first)
-    upper = third if third < upper else upper
-    return lower if lower > upper else upper
 
 
 @compile_subroutine

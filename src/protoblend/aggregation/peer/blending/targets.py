@@ -17,9 +17,14 @@ from protoblend.aggregation.native.simd import allocate_aligned, prefetch_row, v
 from protoblend.aggregation.peer.rule import Holders
 from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distance
 
-# The rule's inputs for one holder of one class, adjacent so that they cost one cache miss.
+# All inputs for one holder of one class, which fill one cache line. `index` and `scale` are as in
+# `PeerRows`, and `slope` and `step` as in `Curves`.
 HOLDER_DTYPE = np.dtype(
-    [("address", "i8"), ("reliability", "f8"), ("inverse_count", "f8"), ("squared_norm", "f8")]
+    [("address", "i8"), ("index", "i8")]
+    + [
+        (name, "f8")
+        for name in ("reliability", "inverse_count", "squared_norm", "scale", "slope", "step")
+    ]
 )
 # At least the largest `peer_count`. At dimension 256 the buffer fits in the L2 cache.
 _CAPACITY = 512

@@ -54,6 +54,7 @@ from protoblend.aggregation.peer.search.selection import (
     find_smallest_keys,
     select_holders,
 )
+from protoblend.aggregation.quantization import PeerRows
 from protoblend.aggregation.sites import TileBlends
 from protoblend.aggregation.versions import Stages
 from protoblend.protocol.limits import CLASS_COUNT
@@ -70,9 +71,9 @@ class Fleet(NamedTuple):
     class_masks: NDArray[np.int32]
     # `[class, site]` of HOLDER_DTYPE.
     holders: NDArray[np.void]
+    peer_rows: PeerRows
     # `[site, ...]`
     summaries: Rows
-    # Without sites unless `screens_holders`.
     curves: Curves
     # `[site]`: see `CohortRanges`. They need `checks_cohort_ranges`.
     outside_masks: Integers
@@ -160,7 +161,13 @@ def blend_tile(
             keys, masks.by_column, reach.limits, reach.is_inside, fleet.outside_masks
         )
         screen_holders(
-            fleet.curves, own.addresses, candidates, tile.selection, workspace.is_suspect
+            fleet.curves,
+            fleet.holders,
+            fleet.peer_rows,
+            own.addresses,
+            candidates,
+            tile.selection,
+            workspace.is_suspect,
         )
         tile.is_rejected[:] = had_holders & (tile.selection.counts == 0)
     _blend_tile(fleet, own, tile, workspace)
