@@ -85,7 +85,7 @@ def test_digest_of_version_3_depends_on_room_types(monkeypatch, module, name, re
         (local_scales, "_MAX_BANDWIDTH_SHARE", 1e30),
         (refinement, "_MAX_ERROR_SHARE", 1e30),
         (space, "is_scale_between_types", lambda types: False),
-        (blender, "remove_unlike_types", lambda *arguments: None),
+        (blender, "TYPE_SAMPLE_SIZE", 1),
     ],
     ids=["screening", "local-scales", "refinement", "unlike-curves", "unlike-types"],
 )

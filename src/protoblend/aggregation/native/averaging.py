@@ -38,9 +38,10 @@ def define_row_sums(output_count: int, accumulates: bool = False) -> Callable[..
                 context.make_array(array_type)(context, builder, array)
                 for array_type, array in zip(signature.args, arguments, strict=True)
             ]
-            # The sums fill at most 24 of the 32 AVX-512 registers, or 12 of AVX2's 16.
-            capacity = 24 * 16 if "+avx512f" in get_target_features(context) else 12 * 8
-            max_width = 1 << (capacity // output_count).bit_length() - 1
+            # Two of the 32 AVX-512 registers, or of AVX2's 16, hold a weight and a product. The
+            # others hold the sums and, if there are several, their common row.
+            capacity = 30 * 16 if "+avx512f" in get_target_features(context) else 14 * 8
+            max_width = 1 << (capacity // (output_count + (output_count > 1))).bit_length() - 1
             widths = {max_width, *(min(width, max_width) for width in (64, 32, LANE_COUNT, 1))}
             column_count = cgutils.unpack_tuple(builder, arrays[2].shape)[-1]
             start = INT64(0)

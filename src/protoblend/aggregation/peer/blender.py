@@ -15,17 +15,17 @@ from protoblend.aggregation.peer.cold_start import count_contributors
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.local_scales import LocalScales, ScaleQueries
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
+from protoblend.aggregation.peer.search.selection import list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import list_uploaded_rows
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.peer.search.type_limits import (
+    TypeRules,
     limit_classes,
-    limit_other_types,
     mark_other_types,
-    penalize_keys,
 )
 from protoblend.aggregation.peer.search.unlike_curves import (
+    TYPE_SAMPLE_SIZE,
     remove_unlike_curves,
-    remove_unlike_types,
 )
 from protoblend.aggregation.peer.space import PeerSpace, compute_noise
 from protoblend.aggregation.sites import (
@@ -258,13 +258,14 @@ class PeerBlender:
         limits = self._compute_limits(sites, fleet or space.fleet)
         queries, indices = self._rows.select_sites(sites), self._reference_indices[sites]
         scales = scales or space.local_scales
-        keys = scales.compute_keys(panels, queries, indices)
+        keys, nearest_keys = scales.compute_keys(panels, queries, indices)
         if space.fleet.stages.raises_limits:
             types, masks = self._get_types(sites), self._table.class_masks[sites]
             if scales is space.occupied_scales:
                 keys[~scales.mark_cohorts(self._find_cohorts(sites, scales), panels)] = NO_PEER_KEY
+                nearest_keys = list_smallest_keys(keys, rule.BANDWIDTH_RANK)
             scale_queries = ScaleQueries(queries, masks, types, self._noise[sites], limits)
-            limits = scales.raise_limits(scale_queries, keys, cell, panels)
+            limits = scales.raise_limits(scale_queries, keys, nearest_keys, cell, panels)
         return keys, limits
 
     def _blend_sites(
@@ -311,18 +312,25 @@ class PeerBlender:
         needs_own_type &= types.is_trusted | ~own_types.has_cohort
         peer_types = types.indices[peers]
         peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
-        if is_strict and fleet.stages.checks_other_types:
-            # A local scale applies only within the site's type.
-            other_limits = self._compute_limits(sites, fleet) * preferences.limit_factors
-            limit_other_types(keys, own_types.indices, peer_types, other_limits, types.is_trusted)
+        limits_others = is_strict and fleet.stages.checks_other_types
+        # A local scale applies only within the site's type.
+        other_limits = self._compute_limits(sites, fleet) * preferences.limit_factors
         if is_strict and self._space.compares_curves:
             is_other = mark_other_types(own_types.indices, peer_types)
             remove_unlike_curves(keys, is_other, queries, peer_rows, weights)
-        penalize_keys(keys, own_types, needs_own_type, peer_types, reach.limits, preferences)
-        if fleet.stages.checks_other_types:
-            checked_types = np.where(needs_own_type, own_types.indices, NO_TYPE)
-            remove_unlike_types(keys, checked_types, peer_types, reach.limits, peer_rows, weights)
-        tile = blend_tile(fleet, own, peers, keys, reach, is_offset_only, output)
+        rules = TypeRules(
+            own_types,
+            needs_own_type,
+            other_limits if limits_others else reach.limits,
+            preferences,
+            peer_types,
+            limits_others and types.is_trusted,
+            fleet.stages.checks_other_types,
+            peer_rows,
+            weights,
+            np.empty(TYPE_SAMPLE_SIZE, np.int64),
+        )
+        tile = blend_tile(fleet, own, peers, keys, reach, is_offset_only, output, rules)
         is_limited = (self._has_mean[sites] & has_limits) | (is_offset_only & is_strict)
         limited_types = np.where(is_limited, own_types.indices, NO_TYPE)
         limit_classes(

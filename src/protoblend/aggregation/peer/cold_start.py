@@ -228,7 +228,7 @@ class TagBlender:
             is_robust = np.rint(centroid.rows.weights * len(peers)) >= MIN_MEDIAN_COUNT
             if is_robust.any():
                 centroid.rows.weights[~is_robust] = centroid.rows.addresses[~is_robust] = 0
-        keys = compute_refined_keys(
+        keys, _ = compute_refined_keys(
             self._signatures, panels, centroid.rows, np.array([-1]), parameters
         )
         scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(keys)))

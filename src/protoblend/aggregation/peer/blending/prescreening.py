@@ -4,6 +4,8 @@ The levels are a quarter of the bytes of a row, and their rounding error has a b
 each holder's deviation from the median. Only a class without such a proof is screened exactly.
 """
 
+from typing import TypeVar
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -16,6 +18,7 @@ from protoblend.aggregation.peer.search.distances import SITE_MASK
 from protoblend.aggregation.quantization import PeerRows
 
 Levels = NDArray[np.int16]
+Real = TypeVar("Real", float, np.float32)
 
 # The limit of a row's squared deviation from the median, over the typical one plus the distance
 # between near sites.
@@ -86,7 +89,7 @@ def is_class_clean(
 
 
 @compile_inline
-def select_median(first: float, second: float, third: float) -> float:
+def select_median(first: Real, second: Real, third: Real) -> Real:
     lower, upper = (first, second) if first < second else (second, first)
     upper = third if third < upper else upper
     return lower if lower > upper else upper

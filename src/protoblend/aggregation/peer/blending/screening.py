@@ -47,8 +47,9 @@ from protoblend.aggregation.peer.search.distances import (
     SITE_MASK,
     decode_distance,
     encode_key,
+    insert_key,
 )
-from protoblend.aggregation.peer.search.selection import Selection, insert_key
+from protoblend.aggregation.peer.search.selection import Selection
 from protoblend.aggregation.quantization import PeerRows
 from protoblend.protocol.limits import CLASS_COUNT
 

@@ -54,6 +54,11 @@ from protoblend.aggregation.peer.search.selection import (
     find_smallest_keys,
     select_holders,
 )
+from protoblend.aggregation.peer.search.type_limits import (
+    NO_TYPE_RULES,
+    TypeRules,
+    apply_type_rules,
+)
 from protoblend.aggregation.quantization import PeerRows
 from protoblend.aggregation.sites import TileBlends
 from protoblend.aggregation.versions import Stages
@@ -131,6 +136,7 @@ def blend_tile(
     reach: Reach,
     is_offset_only: NDArray[np.bool_],
     blends: TileBlends,
+    rules: TypeRules = NO_TYPE_RULES,
 ) -> Tile:
     """Write the `blends` of the sites that have the `own` rows, and the `keys` to `peers`."""
     dimension, list_size = len(fleet.feature_weights), int(fleet.parameters.peer_count)
@@ -154,7 +160,7 @@ def blend_tile(
         allocate_calibration(dimension),
     )
     masks = ClassMasks(fleet.class_masks, fleet.class_masks[peers])
-    _select_peers(fleet, keys, reach, masks, tile)
+    _select_peers(fleet, keys, reach, rules, masks, tile)
     if fleet.stages.screens_holders:
         had_holders = tile.selection.counts > 0
         candidates = Candidates(
@@ -188,11 +194,13 @@ def _find_holder_buckets(site_buckets: Integers, selection: Selection, buckets: 
 
 @compile_kernel
 def _select_peers(
-    fleet: Fleet, keys: Integers, reach: Reach, masks: ClassMasks, tile: Tile
+    fleet: Fleet, keys: Integers, reach: Reach, rules: TypeRules, masks: ClassMasks, tile: Tile
 ) -> None:
     selection, limits = tile.selection, reach.limits
     nearest_keys = selection.sorted_batch[:BANDWIDTH_RANK]
     for query in range(len(keys)):
+        if len(rules.needs_own_type):
+            apply_type_rules(keys[query], query, limits[query], rules)
         count = find_smallest_keys(keys[query], encode_key(limits[query], SITE_MASK), nearest_keys)
         nearest = decode_distance(nearest_keys[0]) if count else 0.0
         bandwidth = decode_distance(nearest_keys[count - 1]) if count else 0.0

@@ -18,12 +18,14 @@ from protoblend.aggregation.native.products import (
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
+    count_trailing_zeros,
     fill_lanes,
     load_lanes,
+    match_range,
     store_lanes,
 )
 from protoblend.aggregation.panels import Panels
-from protoblend.aggregation.peer.rule import PeerParameters, pool_distance
+from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, PeerParameters, pool_distance
 from protoblend.aggregation.quantization import (
     Queries,
     SiteRows,
@@ -51,6 +53,7 @@ class _Workspace(NamedTuple):
     # The arguments of `pool_distance` for one chunk of peers: `[query, peer]` and `[peer]`.
     sums: Floats
     evidence: Floats
+    nearest_keys: Integers
 
 
 def compute_keys(
@@ -65,8 +68,8 @@ def compute_keys(
 
 def compare_rows(
     panels: Panels, queries: SiteRows, own_sites: Integers, parameters: PeerParameters
-) -> tuple[Integers, Queries]:
-    """Return the result of `compute_keys`, and the quantized `queries` behind it."""
+) -> tuple[Integers, Integers, Queries]:
+    """Return `compute_keys`, each query's BANDWIDTH_RANK smallest, and the quantized `queries`."""
     query_count = len(own_sites)
     keys = allocate_aligned((query_count, panels.group_sites.size), np.int64)
     workspace = _Workspace(
@@ -76,11 +79,12 @@ def compare_rows(
         np.empty((query_count, ROW_COUNT), np.int64),
         allocate_aligned((query_count, _CHUNK_SIZE), np.float64),
         allocate_aligned((_CHUNK_SIZE,), np.float64),
+        np.full((query_count, BANDWIDTH_RANK), NO_PEER_KEY),
     )
     _compute_keys(
         panels, queries.addresses, queries.weights, own_sites, parameters, workspace, keys
     )
-    return keys, workspace.queries
+    return keys, workspace.nearest_keys, workspace.queries
 
 
 def decode_distances(keys: Integers) -> Floats:
@@ -97,6 +101,24 @@ def encode_key(distance: float, site: int) -> int:
     return np.float64(distance).view(np.int64) & ~SITE_MASK | site  # type: ignore[return-value]
 
 
+@compile_subroutine
+def insert_key(key: int, smallest: Integers, size: int) -> None:
+    """Keep the `size` smallest keys in ascending order."""
+    if key < smallest[size - 1]:
+        for rank in range(size):
+            smallest[rank], key = min(smallest[rank], key), max(smallest[rank], key)
+
+
+@compile_inline
+def insert_keys(keys: Integers, smallest: Integers) -> None:
+    """Merge `keys`, whose count is a multiple of LANE_COUNT, into the ascending `smallest`."""
+    for start in range(0, len(keys), LANE_COUNT):
+        lanes = match_range(keys, start, -1, smallest[-1])
+        while lanes != 0:
+            insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
+            lanes &= lanes - 1
+
+
 @compile_kernel
 def _compute_keys(
     panels: Panels,
@@ -107,7 +129,7 @@ def _compute_keys(
     workspace: _Workspace,
     keys: Integers,
 ) -> None:
-    queries, own_evidence, label_counts, labels, sums, evidence = workspace
+    queries, own_evidence, label_counts, labels, sums, evidence, nearest_keys = workspace
     quantize_queries(queries, addresses, sites, panels.rows)
     for query in range(len(sites)):
         own_evidence[query], label_counts[query] = 0.0, 0
@@ -137,6 +159,7 @@ def _compute_keys(
                 key = encode_key(distance if distance > 0 else 0.0, int(peers[column]))
                 is_peer = (evidence[column] > 0) & (peers[column] != own_site)
                 chunk_keys[column] = key if is_peer else NO_PEER_KEY
+            insert_keys(chunk_keys, nearest_keys[query])
 
 
 @compile_inline

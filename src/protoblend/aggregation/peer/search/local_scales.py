@@ -12,15 +12,22 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.native.jit import compile_kernel
+from protoblend.aggregation.native.simd import LANE_COUNT, count_trailing_zeros, match_range
 from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer import rule
-from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
+from protoblend.aggregation.peer.search.distances import (
+    NO_PEER_KEY,
+    SITE_MASK,
+    decode_distances,
+    insert_key,
+)
 from protoblend.aggregation.peer.search.refinement import compute_refined_keys
 from protoblend.aggregation.peer.search.selection import list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags
-from protoblend.aggregation.peer.search.type_limits import limit_other_types
+from protoblend.aggregation.peer.search.type_limits import is_type_match
 from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
 from protoblend.aggregation.quantization import SiteRows
 from protoblend.aggregation.sites import TILE_SIZE, SiteTable, sample_evenly, split_evenly
@@ -107,13 +114,18 @@ class LocalScales:
         # By cell: the results of `measure_scale`.
         self._scales: dict[int, float] = {}
 
-    def compute_keys(self, panels: Panels, queries: SiteRows, own_sites: Integers) -> Integers:
+    def compute_keys(
+        self, panels: Panels, queries: SiteRows, own_sites: Integers
+    ) -> tuple[Integers, Integers]:
         """Return the result of `compute_refined_keys` for the holders of `class_mask`."""
-        keys = compute_refined_keys(self._signatures, panels, queries, own_sites, self._parameters)
+        keys, nearest_keys = compute_refined_keys(
+            self._signatures, panels, queries, own_sites, self._parameters
+        )
         if self._class_mask is not None:
             masks = self._sites.class_masks[panels.group_sites.ravel()]
             keys[:, masks & self._class_mask == 0] = NO_PEER_KEY
-        return keys
+            nearest_keys = list_smallest_keys(keys, rule.BANDWIDTH_RANK)
+        return keys, nearest_keys
 
     def find_cohorts(self, types: Integers, hardware: list[str | None]) -> Integers:
         """Return the cohort of each pair of `types` and `hardware`, or -1 if it has no peer."""
@@ -137,24 +149,29 @@ class LocalScales:
             peers = np.sort(panels.group_sites[panels.group_sites >= 0])
             peers = peers[self._sites.class_masks[peers] & (self._class_mask or ~0) != 0]
             sample = sample_evenly(peers, _SCALE_SAMPLE_SIZE)
-            keys = self.compute_keys(panels, self._signatures.select_queries(sample), sample)
+            _, keys = self.compute_keys(panels, self._signatures.select_queries(sample), sample)
             self._scales[cell] = rule.compute_finite_median(compute_bandwidths(keys))
         return self._scales[cell]
 
     def raise_limits(
-        self, queries: ScaleQueries, keys: Integers, cell: int, panels: Panels
+        self,
+        queries: ScaleQueries,
+        keys: Integers,
+        nearest_keys: Integers,
+        cell: int,
+        panels: Panels,
     ) -> Floats:
         """Return the distance limits of `queries`, which have `keys` to the `panels` of `cell`.
 
         Also removes the `keys` to unlike sites that the limit of a small cohort would admit.
         """
-        bandwidths = decode_distances(list_smallest_keys(keys, rule.BANDWIDTH_RANK)[:, -1])
+        bandwidths = decode_distances(nearest_keys[:, -1])
         far = np.flatnonzero(bandwidths > _MAX_BANDWIDTH_SHARE * queries.limits)
         if not len(far) or not keys.size:
             return queries.limits
-        far_keys, types, peers = keys[far], queries.types[far], panels.group_sites.ravel()
-        limit_other_types(far_keys, types, self._sites.types[peers], np.zeros(len(far)), False)
-        far_keys, is_neighbor = _find_neighbors(far_keys, _NEIGHBOR_COUNT)
+        types, peers = queries.types[far], panels.group_sites.ravel()
+        far_keys = _list_neighbors(keys, far, types, self._sites.types[peers], _NEIGHBOR_COUNT)
+        is_neighbor = _mark_neighbors(far_keys)
         sites = far_keys & SITE_MASK
         # Without a room type, only the curves show that a site belongs to its neighbors' cohort.
         is_untyped = (types[:, None] == NO_TYPE) | (self._sites.types[sites] == NO_TYPE)
@@ -206,9 +223,13 @@ class LocalScales:
         known = self._bandwidths.setdefault(cell, {})
         missing = sorted({site for site in sites.tolist() if site not in known})
         for block in split_evenly(np.array(missing, np.int64), TILE_SIZE):
-            keys = self.compute_keys(panels, self._signatures.select_queries(block), block)
-            keys, is_neighbor = _find_neighbors(keys, rule.BANDWIDTH_RANK)
-            is_member = self._mark_members(block, keys, is_neighbor)
+            all_keys, keys = self.compute_keys(
+                panels, self._signatures.select_queries(block), block
+            )
+            copies = np.flatnonzero(keys[:, 0] <= SITE_MASK)
+            types, peer_types = np.full(len(copies), NO_TYPE), np.full(all_keys.shape[1], NO_TYPE)
+            keys[copies] = _list_neighbors(all_keys, copies, types, peer_types, rule.BANDWIDTH_RANK)
+            is_member = self._mark_members(block, keys, _mark_neighbors(keys))
             bandwidths = decode_distances((keys * is_member).max(axis=1))
             known.update(zip(block.tolist(), bandwidths.tolist(), strict=True))
         return np.array([known[site] for site in sites.tolist()])
@@ -218,8 +239,9 @@ class LocalScales:
         masks, cohorts, neighbors = self._sites.class_masks, self._sites.cohorts, keys & SITE_MASK
         is_comparable = _mark_comparable(masks[sites], masks[neighbors])
         rows = self._signatures.select_queries(sites)
-        is_unlike = self._mark_unlike(rows, keys, is_neighbor & is_comparable)
         sizes = self._sites.cohort_sizes[neighbors] * (cohorts[sites, None] == cohorts[neighbors])
+        is_checked = is_neighbor & is_comparable & (sizes < _MIN_NOISY_COHORT_SIZE)
+        is_unlike = self._mark_unlike(rows, keys, is_checked)
         is_member = np.where(is_comparable, ~is_unlike, sizes >= _MIN_UNCHECKED_COHORT_SIZE)
         return np.asarray(is_neighbor & (is_member | (sizes >= _MIN_NOISY_COHORT_SIZE)))
 
@@ -230,11 +252,34 @@ def _mark_comparable(class_masks: Integers, peer_masks: Integers) -> Flags:
     return np.asarray(shared & (shared - 1) != 0)
 
 
-def _find_neighbors(keys: Integers, count: int) -> tuple[Integers, Flags]:
-    """Return each row's `count` smallest keys, and mark the neighbors. Copies do not count."""
-    keys = list_smallest_keys(np.where(keys > SITE_MASK, keys, NO_PEER_KEY), count)
+def _list_neighbors(
+    keys: Integers, queries: Integers, types: Integers, peer_types: Integers, count: int
+) -> Integers:
+    """Return the `count` smallest keys of each of `queries` to its type. Copies do not count."""
+    smallest = np.full((len(queries), count), NO_PEER_KEY)
+    _insert_neighbors(keys, queries, types, peer_types, smallest)
+    return smallest
+
+
+@compile_kernel
+def _insert_neighbors(
+    keys: Integers, queries: Integers, types: Integers, peer_types: Integers, smallest: Integers
+) -> None:
+    for index in range(len(queries)):
+        query_keys, nearest_keys = keys[queries[index]], smallest[index]
+        for start in range(0, len(query_keys), LANE_COUNT):
+            lanes = match_range(query_keys, start, SITE_MASK, nearest_keys[-1] - 1)
+            while lanes != 0:
+                column = start + count_trailing_zeros(lanes)
+                if types[index] == NO_TYPE or is_type_match(peer_types[column], types[index]):
+                    insert_key(query_keys[column], nearest_keys, len(nearest_keys))
+                lanes &= lanes - 1
+
+
+def _mark_neighbors(keys: Integers) -> Flags:
+    """Mark those of each row's ascending `keys` that are near enough to the first."""
     distances = decode_distances(keys)
-    return keys, (keys < NO_PEER_KEY) & (distances <= _MAX_NEIGHBOR_RATIO * distances[:, :1])
+    return np.asarray((keys < NO_PEER_KEY) & (distances <= _MAX_NEIGHBOR_RATIO * distances[:, :1]))
 
 
 def _compute_medians(values: Floats, is_present: Flags, default: float) -> Floats:

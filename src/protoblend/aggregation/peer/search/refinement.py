@@ -34,22 +34,23 @@ def compute_refined_keys(
     queries: SiteRows,
     own_sites: Integers,
     parameters: PeerParameters,
-) -> Integers:
-    """Return the result of `compute_keys`, which is refined from algorithm version 4."""
-    keys, levels = compare_rows(panels, queries, own_sites, parameters)
+) -> tuple[Integers, Integers]:
+    """Return the keys and the smallest keys of `compare_rows`, refined if the stage applies."""
+    keys, nearest_keys, levels = compare_rows(panels, queries, own_sites, parameters)
     if not signatures.stages.refines_distances or not keys.size:
-        return keys
+        return keys, nearest_keys
     squared_steps = np.zeros(len(keys))
     _sum_squared_steps(levels, queries.weights, squared_steps)
     # Rounding to a step of `scale` has variance scale^2 / 12 in each coordinate.
     errors = squared_steps / queries.weights.cumsum(axis=1)[:, -1] * (signatures.dimension / 12)
-    first, second = list_smallest_keys(keys, BANDWIDTH_RANK - 1).T
+    first, second = nearest_keys[:, :2].T
     distances = decode_distances(np.where(second < NO_PEER_KEY, second, first))
     count, weights = min(_REFINED_PEER_COUNT, keys.shape[1]), panels.rows.quantizer.feature_weights
     for query in np.flatnonzero(errors > _MAX_ERROR_SHARE * distances).tolist():
         max_key = min(int(np.partition(keys[query], count - 1)[count - 1]), NO_PEER_KEY - 1)
         _refine_keys(keys[query], max_key, queries, query, signatures.rows, weights, parameters)
-    return keys
+        nearest_keys[query] = list_smallest_keys(keys[query : query + 1], BANDWIDTH_RANK)
+    return keys, nearest_keys
 
 
 @compile_kernel

@@ -18,7 +18,12 @@ from protoblend.aggregation.native.simd import (
     match_range,
     prefetch_line,
 )
-from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK
+from protoblend.aggregation.peer.search.distances import (
+    NO_PEER_KEY,
+    SITE_MASK,
+    insert_key,
+    insert_keys,
+)
 from protoblend.protocol.limits import CLASS_COUNT
 
 # The pivot is the key of this rank among one key of each group, so a batch has about 96 keys.
@@ -109,23 +114,11 @@ def _list_smallest_keys(keys: Integers, smallest: Integers) -> None:
 def find_smallest_keys(keys: Integers, max_key: int, smallest: Integers) -> int:
     """Write the smallest `keys` up to `max_key` to `smallest`, ascending. Return their count."""
     smallest[:] = max_key + 1
-    for start in range(0, len(keys), LANE_COUNT):
-        lanes = match_range(keys, start, -1, smallest[-1])
-        while lanes != 0:
-            insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
-            lanes &= lanes - 1
+    insert_keys(keys, smallest)
     count = 0
     for key in smallest:
         count += key <= max_key
     return count
-
-
-@compile_subroutine
-def insert_key(key: int, smallest: Integers, size: int) -> None:
-    """Keep the `size` smallest keys in ascending order."""
-    if key < smallest[size - 1]:
-        for rank in range(size):
-            smallest[rank], key = min(smallest[rank], key), max(smallest[rank], key)
 
 
 @compile_subroutine

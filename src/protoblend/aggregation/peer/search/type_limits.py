@@ -3,6 +3,8 @@
 A peer without a type matches every type, and a site without one is not limited.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
@@ -17,6 +19,8 @@ from protoblend.aggregation.peer.search.distances import (
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
 from protoblend.aggregation.peer.search.selection import Selection
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags
+from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_types
+from protoblend.aggregation.quantization import SiteRows
 from protoblend.protocol.limits import CLASS_COUNT
 
 # A type's range of counts is known from this many selected prototypes of occupied rooms.
@@ -27,72 +31,108 @@ _SUFFICIENT_PEER_COUNT = 16
 _MAX_OTHER_TYPE_RATIO = 16.0
 
 
+class TypeRules(NamedTuple):
+    """The inputs of `apply_type_rules` for the queries of one tile."""
+
+    # `[query]`
+    types: SiteTypes
+    # Whether the site has no occupied class against which it could check a blend.
+    needs_own_type: Flags
+    other_limits: Floats
+    preferences: Preferences
+    # `[column]`
+    peer_types: Integers
+    trusts_types: bool
+    # The following are for `remove_unlike_types`.
+    compares_curves: bool
+    peers: SiteRows
+    feature_weights: Floats
+    own_keys: Integers
+
+
+_NO_FLAGS, _NO_INTEGERS, _NO_FLOATS = np.empty(0, np.bool_), np.empty(0, np.int64), np.empty(0)
+# Has no query, but the same compiled type.
+NO_TYPE_RULES = TypeRules(
+    SiteTypes(_NO_INTEGERS, _NO_FLAGS, _NO_FLAGS),
+    _NO_FLAGS,
+    _NO_FLOATS,
+    Preferences._make([_NO_FLOATS] * len(Preferences._fields)),
+    _NO_INTEGERS,
+    False,
+    False,
+    SiteRows(_NO_INTEGERS[None], _NO_FLOATS[None], _NO_INTEGERS),
+    _NO_FLOATS,
+    _NO_INTEGERS,
+)
+
+
 def mark_other_types(types: Integers, peer_types: Integers) -> Flags:
     """Return `[query, peer]`: whether both have a type, and the types differ."""
     own_types = types[:, None]
     return np.asarray((own_types != peer_types) & (own_types != NO_TYPE) & (peer_types != NO_TYPE))
 
 
-@compile_kernel
-def limit_other_types(
-    keys: Integers, types: Integers, peer_types: Integers, limits: Floats, trusts_types: bool
-) -> None:
-    """Remove the `keys` to sites of other types that are beyond `limits`.
-
-    If `trusts_types`, also remove those that are much farther than the nearest of the own type.
-    """
-    for query in range(len(keys)):
-        query_keys, own_type, min_key = keys[query], types[query], NO_PEER_KEY
-        if own_type == NO_TYPE:
-            continue
-        for column in range(len(query_keys) if trusts_types else 0):
-            # A copy of the site has distance 0, and shows nothing about its type.
-            is_own = (peer_types[column] == own_type) & (query_keys[column] > SITE_MASK)
-            min_key = min(min_key, query_keys[column] if is_own else NO_PEER_KEY)
-        limit = min(limits[query], _MAX_OTHER_TYPE_RATIO * decode_distance(min_key))
-        max_key = encode_key(limit, SITE_MASK)
-        for column in range(len(query_keys)):
-            is_kept = _is_match(peer_types[column], own_type) | (query_keys[column] <= max_key)
-            query_keys[column] = query_keys[column] if is_kept else NO_PEER_KEY
-
-
-@compile_kernel
-def penalize_keys(
-    keys: Integers,
-    types: SiteTypes,
-    needs_own_type: Flags,
-    peer_types: Integers,
-    limits: Floats,
-    preferences: Preferences,
-) -> None:
-    """Multiply the distances in `keys` by the factors in `preferences`.
+@compile_subroutine
+def apply_type_rules(keys: Integers, query: int, limit: float, rules: TypeRules) -> None:
+    """Penalize and remove the `keys` of `query`. Those beyond `limit` are undefined afterwards.
 
     A site with too few peers of its type within its limit uses other types without a penalty. One
     that `needs_own_type` does so only if its cohort is beyond its limit, which shows a wrong tag.
     """
-    for query in range(len(keys)):
-        query_keys, own_type = keys[query], types.indices[query]
-        deficit, limit, match_count = preferences.deficits[query], limits[query], 0
-        if deficit == 0 and not needs_own_type[query]:
-            continue
-        for column in range(len(query_keys)):
-            key = query_keys[column]
-            distance = decode_distance(key) * (1.0 + deficit * preferences.peer_penalties[column])
-            query_keys[column] = encode_key(distance, key & SITE_MASK)
-            match_count += (peer_types[column] == own_type) & (distance <= limit)
-        is_restricted = needs_own_type[query] and (match_count > 0 or not types.has_cohort[query])
-        if own_type == NO_TYPE:
-            continue
-        if match_count >= MIN_PEER_COUNT:
-            factor = preferences.room_type_factors[query]
-            for column in range(len(query_keys)):
-                key = query_keys[column]
-                penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
-                query_keys[column] = key if _is_match(peer_types[column], own_type) else penalized
-        if is_restricted:
-            has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
-            other_count = min(match_count, BANDWIDTH_RANK) * has_few_peers * types.has_peers[query]
-            _restrict_other_types(query_keys, own_type, peer_types, other_count)
+    own_type, peer_types, preferences = (
+        rules.types.indices[query],
+        rules.peer_types,
+        rules.preferences,
+    )
+    has_others = own_type != NO_TYPE and _limit_other_types(
+        keys, own_type, peer_types, min(limit, rules.other_limits[query]), rules.trusts_types
+    )
+    deficit, needs_own_type = preferences.deficits[query], rules.needs_own_type[query]
+    match_count = 0
+    for column in range(len(keys) if deficit > 0 or needs_own_type else 0):
+        key = keys[column]
+        distance = decode_distance(key) * (1.0 + deficit * preferences.peer_penalties[column])
+        keys[column] = encode_key(distance, key & SITE_MASK)
+        match_count += (peer_types[column] == own_type) & (distance <= limit)
+    if not has_others or not (deficit > 0 or needs_own_type):
+        return
+    if match_count >= MIN_PEER_COUNT:
+        factor = preferences.room_type_factors[query]
+        for column in range(len(keys)):
+            key = keys[column]
+            penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
+            keys[column] = key if is_type_match(peer_types[column], own_type) else penalized
+    if needs_own_type and (match_count > 0 or not rules.types.has_cohort[query]):
+        has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
+        other_count = (
+            min(match_count, BANDWIDTH_RANK) * has_few_peers * rules.types.has_peers[query]
+        )
+        _restrict_other_types(keys, own_type, peer_types, other_count)
+    if needs_own_type and rules.compares_curves:
+        remove_unlike_types(
+            keys, own_type, peer_types, limit, rules.peers, rules.feature_weights, rules.own_keys
+        )
+
+
+@compile_subroutine
+def _limit_other_types(
+    keys: Integers, own_type: int, peer_types: Integers, limit: float, trusts_types: bool
+) -> bool:
+    """Remove the `keys` to sites of other types beyond `limit`. Return whether any is left.
+
+    If `trusts_types`, also remove those that are much farther than the nearest of the own type.
+    """
+    min_key, other_count = NO_PEER_KEY, 0
+    for column in range(len(keys) if trusts_types else 0):
+        # A copy of the site has distance 0, and shows nothing about its type.
+        is_own = (peer_types[column] == own_type) & (keys[column] > SITE_MASK)
+        min_key = min(min_key, keys[column] if is_own else NO_PEER_KEY)
+    max_key = encode_key(min(limit, _MAX_OTHER_TYPE_RATIO * decode_distance(min_key)), SITE_MASK)
+    for column in range(len(keys)):
+        is_other, key = not is_type_match(peer_types[column], own_type), keys[column]
+        other_count += is_other & (key <= max_key)
+        keys[column] = NO_PEER_KEY if is_other & (key > max_key) else key
+    return other_count > 0
 
 
 @compile_subroutine
@@ -103,22 +143,24 @@ def _restrict_other_types(keys: Integers, own_type: int, peer_types: Integers, c
     """
     min_key, last_kept_key = NO_PEER_KEY, -1
     for column in range(len(keys)):
-        if _is_match(peer_types[column], own_type):
+        if is_type_match(peer_types[column], own_type):
             min_key = min(min_key, keys[column] & ~SITE_MASK)
     for _ in range(count):
         next_key = NO_PEER_KEY
         for column in range(len(keys)):
-            is_skipped = _is_match(peer_types[column], own_type) | (keys[column] <= last_kept_key)
+            is_skipped = is_type_match(peer_types[column], own_type) | (
+                keys[column] <= last_kept_key
+            )
             next_key = min(next_key, NO_PEER_KEY if is_skipped else keys[column])
         last_kept_key = next_key
     for column in range(len(keys)):
         key = keys[column]
         raised = max(key, min_key | key & SITE_MASK) if key <= last_kept_key else NO_PEER_KEY
-        keys[column] = key if _is_match(peer_types[column], own_type) else raised
+        keys[column] = key if is_type_match(peer_types[column], own_type) else raised
 
 
 @compile_inline
-def _is_match(peer_type: int, own_type: int) -> bool:
+def is_type_match(peer_type: int, own_type: int) -> bool:
     return (peer_type == own_type) | (peer_type == NO_TYPE)
 
 
@@ -146,7 +188,9 @@ def limit_classes(
             holder_count = 0
             for rank in range(selection.counts[label, query]):
                 key = selection.keys[label, query, rank]
-                holder_count += key <= max_key and _is_match(peer_types[key & SITE_MASK], own_type)
+                holder_count += key <= max_key and is_type_match(
+                    peer_types[key & SITE_MASK], own_type
+                )
             if holder_count > 0 or own_addresses[query, label] != 0:
                 max_label, class_count = max(max_label, label), class_count + 1
             evidence += holder_count

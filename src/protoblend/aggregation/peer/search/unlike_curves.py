@@ -10,8 +10,12 @@ from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
 from protoblend.aggregation.native.simd import view_row
 from protoblend.aggregation.peer.rule import BANDWIDTH_RANK
-from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, encode_key
-from protoblend.aggregation.peer.search.selection import insert_key
+from protoblend.aggregation.peer.search.distances import (
+    NO_PEER_KEY,
+    SITE_MASK,
+    encode_key,
+    insert_key,
+)
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags
 from protoblend.aggregation.quantization import SiteRows
 from protoblend.protocol.limits import CLASS_COUNT
@@ -20,7 +24,7 @@ from protoblend.protocol.limits import CLASS_COUNT
 _MAX_PEER_COUNT = 96
 # A site of another type may differ from this many nearest sites of a type by this multiple of their
 # difference from each other.
-_TYPE_SAMPLE_SIZE = 4
+TYPE_SAMPLE_SIZE = 4
 _MAX_DIFFERENCE_RATIO = 1.5
 
 
@@ -54,53 +58,32 @@ def remove_unlike_curves(
                 keys[query, column] = NO_PEER_KEY
 
 
+@compile_subroutine
 def remove_unlike_types(
     keys: Integers,
-    types: Integers,
+    own_type: int,
     peer_types: Integers,
-    limits: Floats,
-    peers: SiteRows,
-    feature_weights: Floats,
-) -> None:
-    """Remove the `keys` to other types, unless their curves could be of the query's own type.
-
-    `peer_types` is in the order of the keys. A query with no site of its type within its limit
-    keeps its keys, since `penalize_keys` has decided whether its tag is wrong.
-    """
-    own_keys = np.empty(_TYPE_SAMPLE_SIZE, np.int64)
-    _remove_unlike_types(keys, types, peer_types, limits, peers, feature_weights, own_keys)
-
-
-@compile_kernel
-def _remove_unlike_types(
-    keys: Integers,
-    types: Integers,
-    peer_types: Integers,
-    limits: Floats,
+    limit: float,
     peers: SiteRows,
     feature_weights: Floats,
     own_keys: Integers,
 ) -> None:
-    for query in range(len(keys)):
-        if types[query] == NO_TYPE:
-            continue
-        query_keys, own_count, max_key = keys[query], 0, encode_key(limits[query], SITE_MASK)
-        own_keys[:] = NO_PEER_KEY
-        for column in range(len(query_keys)):
-            if peer_types[column] == types[query] and query_keys[column] <= max_key:
-                insert_key(query_keys[column], own_keys, len(own_keys))
-                own_count += 1
-        for column in range(len(query_keys) if own_count else 0):
-            key = query_keys[column]
-            is_other = peer_types[column] != types[query] and peer_types[column] != NO_TYPE
-            if (
-                key < NO_PEER_KEY
-                and is_other
-                and not _is_curve_typical(
-                    peers, key & SITE_MASK, own_keys[:own_count], feature_weights
-                )
-            ):
-                query_keys[column] = NO_PEER_KEY
+    """Remove one query's `keys` to other types, unless their curves could be of `own_type`.
+
+    `peer_types` is in the order of the keys, and `own_keys` is scratch space of TYPE_SAMPLE_SIZE. A
+    query with no site of its type within `limit` keeps its keys, since its tag may be wrong.
+    """
+    own_count, max_key = 0, encode_key(limit, SITE_MASK)
+    own_keys[:] = NO_PEER_KEY
+    for column in range(len(keys)):
+        if peer_types[column] == own_type and keys[column] <= max_key:
+            insert_key(keys[column], own_keys, len(own_keys))
+            own_count += 1
+    for column in range(len(keys) if own_count else 0):
+        site, peer_type = keys[column] & SITE_MASK, peer_types[column]
+        is_checked = keys[column] <= max_key and peer_type != own_type and peer_type != NO_TYPE
+        if is_checked and not _is_curve_typical(peers, site, own_keys[:own_count], feature_weights):
+            keys[column] = NO_PEER_KEY
 
 
 @compile_subroutine
