@@ -1,8 +1,7 @@
-"""`SiteModel`: one site's state, and the classifier that is fitted to it."""
+"""`SiteModel`: the public interface to one site's state, and the cache of its fits."""
 
 import hashlib
 import operator
-import time
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import get_args
@@ -10,16 +9,10 @@ from typing import get_args
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from protoblend.protocol.blends import PEERS_ONLY_TAG, Blend
-from protoblend.protocol.limits import MAX_TAG_COUNT
+from protoblend.protocol.blends import Blend
 from protoblend.protocol.score_updates import keep_published_scores
 from protoblend.protocol.uploads import (
-    GAIN_TAG,
-    MODE_TAG,
-    SCORES_TAG,
-    STATUS_TAG,
     Upload,
-    create_upload,
 )
 from protoblend.site.archive import read_archive, write_archive
 from protoblend.site.encoder import (
@@ -33,30 +26,20 @@ from protoblend.site.model.arrays import (
     Booleans,
     Floats,
     Integers,
-    Rows,
     find_finite_rows,
 )
-from protoblend.site.model.classifier import MOVED, OK, STUCK, UNCALIBRATED, CountEstimates
+from protoblend.site.model.blend_update import apply_blend
+from protoblend.site.model.classifier import STUCK, CountEstimates
 from protoblend.site.model.coordinates import (
-    convert_blend,
-    convert_deviations,
     convert_rows,
     is_invertible,
 )
-from protoblend.site.model.fitting import choose_blend, find_class_mean_rows
-from protoblend.site.model.history import (
-    BlendHistory,
-    choose_context,
-    decay_support,
-    remove_voided_parts,
-)
 from protoblend.site.model.label_log import NO_LABEL
 from protoblend.site.model.parameters import Parameters
-from protoblend.site.model.prototypes import compute_prototypes
+from protoblend.site.model.row_counts import check_rows, count_separately, filter_counts
 from protoblend.site.model.sample_keys import SampleIds
 from protoblend.site.model.samples import SampleStore, create_samples
-from protoblend.site.model.self_scoring import Scoring, advance_scoring, build_score_tags
-from protoblend.site.model.shared_mean import update_shared_mean
+from protoblend.site.model.self_scoring import Scoring, advance_scoring
 from protoblend.site.model.state import (
     FORMAT_NAME,
     FORMAT_VERSION,
@@ -67,11 +50,14 @@ from protoblend.site.model.state import (
     import_arrays,
     import_records,
 )
-from protoblend.site.model.state_fit import Fit, FitKey, collect_data, fit_state
+from protoblend.site.model.state_fit import Fit, FitKey, fit_state
 from protoblend.site.model.unlabelled import UnlabelledRows
+from protoblend.site.model.upload_builder import (
+    MAX_SITE_TAG_COUNT,
+    build_empty_upload,
+    build_upload,
+)
 
-# The model adds PEERS_ONLY_TAG, MODE_TAG and GAIN_TAG, and others as far as they fit.
-MAX_SITE_TAG_COUNT = MAX_TAG_COUNT - 3
 # Bounds temporary memory, in rows.
 _MAX_BATCH_SIZE = 8192
 
@@ -236,7 +222,7 @@ class SiteModel:
     def find_sensor_faults(self, features: ArrayLike) -> Booleans:
         """Mark the rows of a stuck or dead sensor. Call it before `add_unlabelled_rows`."""
         rows = convert_features(features, self.encoder.feature_count)
-        return self._check_rows(rows, convert_rows(rows, self.encoder), adds_rows=False)
+        return check_rows(self._state, rows, convert_rows(rows, self.encoder), adds_rows=False)[0]
 
     def set_encoder(self, encoder: FeatureEncoder) -> None:
         """Switch to another encoder. The samples stay, and so do blends that can be decoded."""
@@ -284,60 +270,18 @@ class SiteModel:
         if len(tags) > MAX_SITE_TAG_COUNT:
             raise ValueError(f"tags has {len(tags)} entries; the limit is {MAX_SITE_TAG_COUNT}")
         state = self._state._replace(tags_digest=compute_tags_digest(tags))
-        store, mean = SampleStore.create_empty(self.encoder.feature_count), None
-        if self.mode != "none":
+        if self.mode == "none":
+            upload = build_empty_upload(state, tags)
+        else:
             fit = self._get_near_fit(self._latest_fit)
             self._scoring = advance_scoring(state, self._scoring)
-            tags |= _build_status_tags(state, fit, self._scoring, MAX_TAG_COUNT - 1 - len(tags))
-            store = store if fit.is_moved else state.window
-            if state.shares_unlabelled_mean:
-                mean = update_shared_mean(
-                    state.shared_mean, state.unlabelled, self.encoder, time.time()
-                )
-                state = state._replace(shared_mean=mean)
-                mean = mean if mean and mean.space == self.encoder.space else None
-        published = compute_prototypes(store, self.encoder)
-        upload = create_upload(
-            self.encoder.space,
-            published.labels.tolist(),
-            published.counts.astype(int).tolist(),
-            published.means,
-            tags | {PEERS_ONLY_TAG: "true"},
-            unlabelled_mean=mean.embedding if mean else None,
-            unlabelled_count=mean.row_count if mean else None,
-        )
+            upload, state = build_upload(state, fit, self._scoring, tags)
         self._state, self._last_upload = state, keep_published_scores(upload, self._last_upload)
         return self._last_upload
 
     def apply_blend(self, blend: Blend) -> None:
         """Learn from `blend`. One of another space is ignored, and repeating one has no effect."""
-        state, history = self._state, self._state.history
-        if blend.space != state.encoder.space:
-            return
-        is_new_round = history is None or history.round != blend.round
-        if history is not None and is_new_round:
-            valid_history = remove_voided_parts(history, state.tags_digest, blend)
-            if valid_history is not history:
-                state = state._replace(history=valid_history)
-        encoder, history = state.encoder, state.history
-        latest = None if self.mode == "none" else convert_blend(blend, encoder)
-        if latest is None:
-            remaining = history and history.apply_empty_blend(blend.round)
-            if remaining is not history:
-                state = state._replace(history=remaining) if remaining else state.drop_blends()
-            self._state = state
-            return
-        if history and state is self._state and history.is_minor_update(blend.round, latest):
-            return
-        context, retained = choose_context(history, state.tags_digest, blend), None
-        if history is not None and not is_new_round:
-            context, retained = history.context, history.retained
-        elif history is not None:
-            best = choose_blend(collect_data(state)) or history.latest
-            retained = decay_support(best, blend.round - history.round)
-        deviations = convert_deviations(blend, encoder)
-        history = BlendHistory(blend.round, context, latest, retained, deviations)
-        self._state = state._replace(history=history)
+        self._state = apply_blend(self._state, blend)
 
     def fit(self) -> None:
         """Count with the whole current state from now on.
@@ -453,38 +397,14 @@ class SiteModel:
     def _count_batch(self, rows: NDArray[np.float32], adapts: bool) -> CountEstimates:
         last_row = self._state.unlabelled.last_row
         inputs = convert_rows(np.concatenate([last_row[None], rows]), self.encoder)
-        is_faulty = self._check_rows(rows, inputs[1:], adds_rows=adapts)
-        fit = self._update_counting_fit()
-        if fit.classifier is None:
-            estimates = self._create_unknown_counts(len(rows))
-        else:
-            estimates, belief = fit.classifier.filter_counts(
-                _make_finite(inputs), self._state.belief
-            )
-            self._state = self._state._replace(belief=belief)
-        if fit.is_moved:
-            estimates.status[:] = MOVED
+        is_faulty, self._state = check_rows(self._state, rows, inputs[1:], adds_rows=adapts)
+        estimates, self._state = filter_counts(self._state, self._update_counting_fit(), inputs)
         estimates.status[is_faulty] = STUCK
         return estimates
 
     def _count_separately(self, features: ArrayLike) -> CountEstimates:
         rows = convert_rows(convert_features(features, self.encoder.feature_count), self.encoder)
-        if classifier := self._update_counting_fit().classifier:
-            return classifier.estimate_counts(_make_finite(rows))
-        return self._create_unknown_counts(len(rows))
-
-    def _create_unknown_counts(self, row_count: int) -> CountEstimates:
-        counts, low, high = np.zeros((3, row_count), np.int64)
-        return CountEstimates(counts, low, high + self._state.max_count, UNCALIBRATED)
-
-    def _check_rows(self, rows: NDArray[np.float32], inputs: Rows, adds_rows: bool) -> Booleans:
-        """Mark the faulty `rows`. With `adds_rows`, also add them to the unlabelled stream."""
-        unlabelled, is_stuck, is_flat = self._state.unlabelled.check_rows(rows, adds_rows)
-        is_dead = ~find_finite_rows(inputs)
-        if (is_flat := is_flat & ~is_dead).any():
-            is_dead[is_flat] = ~find_class_mean_rows(collect_data(self._state), inputs[is_flat])
-        self._state = self._state._replace(unlabelled=unlabelled)
-        return is_dead | is_stuck
+        return count_separately(self._state, self._update_counting_fit(), rows)
 
     def _find_encodable(self, rows: NDArray[np.float32]) -> Booleans:
         """Mark the rows whose embedding is finite. Without the encoder, later fits check that."""
@@ -495,23 +415,3 @@ class SiteModel:
 
 def compute_tags_digest(tags: Mapping[str, str]) -> str:
     return hashlib.sha256(repr(sorted(tags.items())).encode()).hexdigest()[:16]
-
-
-def _make_finite(rows: Rows) -> Rows:
-    return rows if np.isfinite(rows).all() else np.where(np.isfinite(rows), rows, 0)
-
-
-def _build_status_tags(
-    state: ModelState, fit: Fit, scoring: Scoring, max_count: int
-) -> dict[str, str]:
-    """Return the first `max_count` of the tags that report the site's condition."""
-    mode = "fallback" if fit.is_blend_harmful and state.mode == "sharing" else state.mode
-    fault = STUCK if state.unlabelled.is_stuck else MOVED if fit.is_moved else None
-    is_calibrated = fit.classifier is not None and fit.classifier.is_calibrated
-    scores = build_score_tags(state, scoring, uses_blend=mode == "sharing")
-    tags = {MODE_TAG: fault or mode} | ({GAIN_TAG: scores[GAIN_TAG]} if GAIN_TAG in scores else {})
-    tags |= {STATUS_TAG: fault or (OK if is_calibrated else UNCALIBRATED)} | scores
-    if len(tags) >= max_count:
-        # A compact blend, which needs a tag too, matters more.
-        del tags[SCORES_TAG]
-    return dict([*tags.items()][:max_count])
