@@ -11,8 +11,8 @@ from protoblend.protocol.blends import Blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model.estimator import SiteModel
-from protoblend.site.model.samples import WINDOW_SIZE
 from protoblend.site.model.unlabelled import MAX_ROW_COUNT
+from protoblend.site.samples.store import WINDOW_SIZE
 
 _SAMPLE_COUNTS = (180, 480, 980, WINDOW_SIZE)
 _NOISE_FACTOR_COUNT = 8

@@ -10,8 +10,8 @@ from unittest import mock
 import numpy as np
 
 from benchmarks.accuracy import sharing
-from protoblend.site.model.curve_fit import CurveCounts
-from protoblend.site.model.trust import BlendTrust
+from protoblend.site.model.counting.curve_fit import CurveCounts
+from protoblend.site.model.counting.trust import BlendTrust
 
 _FIXED_WEIGHT = 0.4
 # The chance that a room reaches a count falls with this power of it, for each labelled count.

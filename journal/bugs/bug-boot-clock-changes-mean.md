@@ -12,4 +12,4 @@ freeze the mean after one boot with a fast clock.
 
 **Tests.** `test_device_that_boots_in_1970_publishes_one_mean_a_day` and
 `test_mean_changes_daily_after_one_that_had_a_wrong_time` in
-`tests/unit/site/model/test_upload_privacy.py`.
+`tests/unit/site/samples/test_upload_privacy.py`.

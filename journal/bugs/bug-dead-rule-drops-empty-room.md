@@ -15,4 +15,4 @@ tuned.
 distance from the flat row. That passed with 20 and 50 wrong labels, but let a dead sensor's three rows
 [make 50 of 50 counts wrong](bug-three-zero-rows-replace-empty-room.md), and was undone.
 
-**Tests.** `tests/unit/site/model/test_sample_identity.py`.
+**Tests.** `tests/unit/site/samples/test_sample_identity.py`.

@@ -10,4 +10,4 @@ different samples, without a limit. Nothing checked labelled rows for sensor fau
 **Fix.** A run of equal rows gives only a few samples, and flat samples far from every class are not
 used ([the rules](../sample-identity.md)). All 600 remain, and the error is 0.00.
 
-**Tests.** `tests/unit/site/model/test_sample_identity.py`.
+**Tests.** `tests/unit/site/samples/test_sample_identity.py`.

@@ -12,4 +12,4 @@ enter new blocks, against [the privacy rule](../reset-blocks.md). Equal rows wit
 sample, because a repeated file looks the same.
 
 **Tests.** `test_equal_coarse_rows_at_other_times_are_other_samples` in
-`tests/unit/site/model/test_samples.py`.
+`tests/unit/site/samples/test_samples.py`.

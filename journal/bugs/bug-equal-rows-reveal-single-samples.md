@@ -27,4 +27,4 @@ overlap. One run each, with 2,000 rounded normal rows of four classes:
 | 8, 0.5, 1 | 1,299 | 1,293 | 0.01, 0.02 |
 
 **Test.** `test_values_of_a_row_are_in_at_most_one_published_block` in
-`tests/unit/site/model/test_sample_identity.py`.
+`tests/unit/site/samples/test_sample_identity.py`.

@@ -10,4 +10,4 @@ independent random rows.
 **Fix.** It is removed.
 
 **Test.** `test_room_that_fills_alike_on_two_days_keeps_every_label` in
-`tests/unit/site/model/test_sample_identity.py`.
+`tests/unit/site/samples/test_sample_identity.py`.

@@ -14,4 +14,4 @@ by at most 0.04 deviations (12 seeds each). If one reading is half of a class, t
 **Fix.** Rounded means were removed, so repeats change no prototype. The bound above holds for one upload only. With an upload
 after every third row of the run, a plain average of the differences still gave 7 of 100 readings, and a block's mean 3.
 
-**Test.** `test_held_reading_changes_no_prototype` in `tests/unit/site/model/test_sample_identity.py`.
+**Test.** `test_held_reading_changes_no_prototype` in `tests/unit/site/samples/test_sample_identity.py`.

@@ -9,4 +9,4 @@ four integers published 0, 0 and 3 samples.
 block](bug-equal-rows-reveal-single-samples.md).
 
 **Test.** `test_readings_that_are_written_three_times_are_published_once` in
-`tests/unit/site/model/test_sample_identity.py`.
+`tests/unit/site/samples/test_sample_identity.py`.

@@ -11,4 +11,4 @@ All three prototypes were then within 0.15 of their means, but rounded means [le
 
 **Open.** The exact sums of blocks with equal rows [reveal those rows](bug-narrow-pairs-reveal-rows.md).
 
-**Test.** `test_removing_a_counter_keeps_every_prototype` in `tests/unit/site/model/test_sample_identity.py`.
+**Test.** `test_removing_a_counter_keeps_every_prototype` in `tests/unit/site/samples/test_sample_identity.py`.

@@ -7,4 +7,4 @@ labels stayed beside their corrections.
 
 **Fix.** A missing or rounded time [matches a sample with the same values](../sample-identity.md).
 
-**Tests.** `tests/unit/site/model/test_sample_identity.py`.
+**Tests.** `tests/unit/site/samples/test_sample_identity.py`.

@@ -9,4 +9,4 @@ the previous label.
 **Fix.** A run's rows with label 0 have their own limit. Restarting the limit at each change of
 label was rejected: a stuck sensor could then evict real samples again.
 
-**Tests.** `tests/unit/site/model/test_sample_identity.py`.
+**Tests.** `tests/unit/site/samples/test_sample_identity.py`.

@@ -11,4 +11,4 @@ zeros, the mean absolute error was 1.5 (1.0 in 0.3.0), and the zeros entered the
 **Cost.** A narrow sensor whose empty room does read all zeros now tolerates only as many wrong labels as a wide one.
 Beyond that it reports `stuck`, which is better than wrong counts and a wrong prototype.
 
-**Test.** `test_one_run_of_narrow_zeros_does_not_replace_the_empty_room` in `tests/unit/site/model/test_sample_identity.py`.
+**Test.** `test_one_run_of_narrow_zeros_does_not_replace_the_empty_room` in `tests/unit/site/samples/test_sample_identity.py`.

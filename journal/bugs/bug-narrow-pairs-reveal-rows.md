@@ -9,4 +9,4 @@
 block](bug-equal-rows-reveal-single-samples.md).
 
 **Test.** `test_values_of_a_row_are_in_at_most_one_published_block` in
-`tests/unit/site/model/test_sample_identity.py`.
+`tests/unit/site/samples/test_sample_identity.py`.

@@ -13,4 +13,4 @@ to that mean gives the encoder inputs that may be invalid, such as negative coun
 
 **Fix.** Rounded means were [removed](bug-held-reading-is-isolated.md).
 
-**Test.** `test_held_reading_changes_no_prototype` in `tests/unit/site/model/test_sample_identity.py`.
+**Test.** `test_held_reading_changes_no_prototype` in `tests/unit/site/samples/test_sample_identity.py`.

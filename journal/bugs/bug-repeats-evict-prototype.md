@@ -44,4 +44,4 @@ Its RMS error was 0.19 to 1.15 instead of 0.12, and 1.42 to 3.75 after the level
 
 **Open**, both the bias and the missing prototype.
 
-**Test.** `test_repeats_of_four_rows_leave_their_prototype` in `tests/unit/site/model/test_sample_identity.py`.
+**Test.** `test_repeats_of_four_rows_leave_their_prototype` in `tests/unit/site/samples/test_sample_identity.py`.

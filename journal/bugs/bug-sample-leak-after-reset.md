@@ -29,7 +29,7 @@ after [a late mount](bug-late-mount-truncates-state.md) count as added after one
 
 **Tests.** `test_samples_that_are_added_again_after_resets_cannot_be_isolated` and
 `test_samples_with_other_columns_after_resets_are_as_hidden_as_in_one_block` in
-`tests/unit/site/model/test_upload_privacy.py`.
+`tests/unit/site/samples/test_upload_privacy.py`.
 
 **Open after a deletion.** Four new state directories with three of the same four samples gave all four within 2e-7.
 Noise in every block would cover it, but every site would then have the errors of the table's last column.

@@ -9,4 +9,4 @@ were counted as 9.
 The latest label holds.
 
 **Tests.** `test_label_that_is_corrected_back_holds_and_is_published` in
-`tests/unit/site/model/test_samples.py`.
+`tests/unit/site/samples/test_samples.py`.

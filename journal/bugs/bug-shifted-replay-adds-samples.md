@@ -13,4 +13,4 @@ taken for a replay. That [lost 3% to 48% of ordinary samples](bug-false-replay-r
 was undone. A room that fills alike on two days gives the same bytes as a replay.
 
 **Test.** `test_coarse_recording_that_is_read_again_in_another_time_zone_adds_no_sample` in
-`tests/unit/site/model/test_sample_identity.py` is expected to fail.
+`tests/unit/site/samples/test_sample_identity.py` is expected to fail.

@@ -27,4 +27,4 @@ its prototype.
 
 **Tests.** `test_prototypes_follow_levels_that_return_to_earlier_values` and
 `test_repeats_of_a_block_after_a_reset_have_the_same_noise` in
-`tests/unit/site/model/test_sample_identity.py`.
+`tests/unit/site/samples/test_sample_identity.py`.

@@ -9,4 +9,4 @@ adds at least half of a later one's signal.
 **Fix.** The rule is removed.
 
 **Test.** `test_three_rows_of_zeros_do_not_replace_the_empty_room` in
-`tests/unit/site/model/test_sample_identity.py`.
+`tests/unit/site/samples/test_sample_identity.py`.

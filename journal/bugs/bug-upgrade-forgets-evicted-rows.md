@@ -12,7 +12,7 @@ such a digest, or than every retained sample. No sample is added now. A match at
 **Cost.** A new label for an equal row from before the upgrade is ignored, as it was in 0.3.0.
 
 **Test.** `test_evicted_rows_from_an_earlier_version_are_not_learned_again` in
-`tests/unit/site/model/test_sample_identity.py`.
+`tests/unit/site/samples/test_sample_identity.py`.
 
 The same test of the fixes found that state of the commit b0d1df8 forgets its evicted narrow rows (631 of
 1,000), whose digests have 44 time bits instead of 40. No release wrote those, so they are not converted.

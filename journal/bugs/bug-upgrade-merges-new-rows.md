@@ -10,4 +10,4 @@ hours](bug-shifted-replay-adds-samples.md), also if its time was complete.
 day remain one sample, as they were in 0.3.0.
 
 **Test.** `test_new_rows_change_no_sample_with_a_complete_time_from_an_earlier_version` in
-`tests/unit/site/model/test_sample_identity.py`.
+`tests/unit/site/samples/test_sample_identity.py`.

@@ -12,7 +12,7 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import create_upload
 from protoblend.simulation.fleets.fleet import Scenario, SiteGenerator
 from protoblend.site.errors import raise_problems_as_value_errors
-from protoblend.site.model.upload_builder import MAX_SITE_TAG_COUNT
+from protoblend.site.model.upload.builder import MAX_SITE_TAG_COUNT
 
 _ORACLE_SAMPLES_PER_CLASS = 64
 

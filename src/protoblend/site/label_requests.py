@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.limits import MAX_OPEN_REQUEST_COUNT, MAX_REQUEST_COUNT
-from protoblend.site.model.arrays import Booleans, Floats, Integers, Rows, select_spaced_indices
-from protoblend.site.model.features import FeatureScaler, fit_scaler
+from protoblend.site.arrays import Booleans, Floats, Integers, Rows, select_spaced_indices
+from protoblend.site.model.fit.features import FeatureScaler, fit_scaler
 
 PERIOD_SECONDS = 300
 MIN_PERIOD_ROW_COUNT = 3

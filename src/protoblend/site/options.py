@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from protoblend.protocol.site_settings import Mode, SiteSettings
-from protoblend.site.model.estimator import MAX_SITE_TAG_COUNT
+from protoblend.site.model.upload.builder import MAX_SITE_TAG_COUNT
 from protoblend.site.state.store import SiteStore
 
 

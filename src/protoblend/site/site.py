@@ -29,10 +29,10 @@ from protoblend.site.labels import (
     create_periods,
 )
 from protoblend.site.model import CountEstimates, SiteModel
-from protoblend.site.model.sample_keys import SampleIds
 from protoblend.site.onnx_encoder import load_encoder
 from protoblend.site.options import SiteOptions
 from protoblend.site.rounds import RoundRunner
+from protoblend.site.samples.keys import SampleIds
 from protoblend.site.state.maintenance import run_maintenance
 from protoblend.site.state.migration import remove_learned_rows
 from protoblend.site.state.open_requests import RequestQuery

@@ -7,8 +7,8 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.site.arrays import ClassMeans, Floats, Rows
 from protoblend.site.encoder import Encoder, FeatureEncoder
-from protoblend.site.model.arrays import ClassMeans, Floats, Rows
 
 # The fit divides by the support, and overflows far below this.
 _MIN_SUPPORT = 1e-200

@@ -15,6 +15,12 @@ from protoblend.protocol.uploads import (
     Upload,
 )
 from protoblend.site.archive import read_archive, write_archive
+from protoblend.site.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    find_finite_rows,
+)
 from protoblend.site.encoder import (
     FeatureEncoder,
     MissingEncoder,
@@ -22,24 +28,14 @@ from protoblend.site.encoder import (
     create_encoder,
     has_trained_weights,
 )
-from protoblend.site.model.arrays import (
-    Booleans,
-    Floats,
-    Integers,
-    find_finite_rows,
-)
 from protoblend.site.model.blend_update import apply_blend
-from protoblend.site.model.classifier import STUCK, CountEstimates
 from protoblend.site.model.coordinates import (
     convert_rows,
     is_invertible,
 )
-from protoblend.site.model.label_log import NO_LABEL
+from protoblend.site.model.counting.classifier import STUCK, CountEstimates
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.row_counts import check_rows, count_separately, filter_counts
-from protoblend.site.model.sample_keys import SampleIds
-from protoblend.site.model.samples import SampleStore, create_samples
-from protoblend.site.model.self_scoring import Scoring, advance_scoring
 from protoblend.site.model.state import (
     FORMAT_NAME,
     FORMAT_VERSION,
@@ -52,11 +48,15 @@ from protoblend.site.model.state import (
 )
 from protoblend.site.model.state_fit import Fit, FitKey, fit_state
 from protoblend.site.model.unlabelled import UnlabelledRows
-from protoblend.site.model.upload_builder import (
+from protoblend.site.model.upload.builder import (
     MAX_SITE_TAG_COUNT,
     build_empty_upload,
     build_upload,
 )
+from protoblend.site.model.upload.self_scoring import Scoring, advance_scoring
+from protoblend.site.samples.keys import SampleIds
+from protoblend.site.samples.label_log import NO_LABEL
+from protoblend.site.samples.store import SampleStore, create_samples
 
 # Bounds temporary memory, in rows.
 _MAX_BATCH_SIZE = 8192

@@ -6,7 +6,7 @@ used only while it explains the rows better than the prior does, so shuffled row
 
 import numpy as np
 
-from protoblend.site.model.arrays import Booleans, Floats, Integers, compute_softmax, normalize_rows
+from protoblend.site.arrays import Booleans, Floats, Integers, compute_softmax, normalize_rows
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.unlabelled import split_runs
 

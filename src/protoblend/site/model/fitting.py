@@ -4,22 +4,22 @@ from dataclasses import replace
 
 import numpy as np
 
-from protoblend.site.model.adaptation import Adaptation, adapt_to_rows, fit_without_rows
-from protoblend.site.model.arrays import (
+from protoblend.site.arrays import (
     Booleans,
     ClassMeans,
     Integers,
     Rows,
     compute_squared_distances,
 )
-from protoblend.site.model.changes import MOVE_ROW_COUNT, count_changed_runs
-from protoblend.site.model.classifier import CountClassifier
-from protoblend.site.model.curve import Discriminant
-from protoblend.site.model.curve_fit import CurveFit
-from protoblend.site.model.features import find_glitches
-from protoblend.site.model.labelled import ScaledSite, SiteData
-from protoblend.site.model.support import estimate_support
-from protoblend.site.model.trust import estimate_trust
+from protoblend.site.model.adaptation.refinement import Adaptation, adapt_to_rows, fit_without_rows
+from protoblend.site.model.counting.classifier import CountClassifier
+from protoblend.site.model.counting.curve_fit import CurveFit
+from protoblend.site.model.counting.support import estimate_support
+from protoblend.site.model.counting.trust import estimate_trust
+from protoblend.site.model.fit.changes import MOVE_ROW_COUNT, count_changed_runs
+from protoblend.site.model.fit.curve import Discriminant
+from protoblend.site.model.fit.features import find_glitches
+from protoblend.site.model.fit.labelled import ScaledSite, SiteData
 from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
 # Rows with more of their values at the minimum, as after a ReLU, understate the noise.

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from protoblend.protocol.blends import Blend
-from protoblend.site.model.arrays import ClassMeans, Floats
+from protoblend.site.arrays import ClassMeans, Floats
 
 # For each round. The retained support halves in 230 rounds, and a class whose support has
 # fallen below one sample is dropped: after 11 days, if it was 100.

@@ -3,8 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import Booleans, Rows, find_finite_rows
-from protoblend.site.model.classifier import MOVED, UNCALIBRATED, CountEstimates
+from protoblend.site.arrays import Booleans, Rows, find_finite_rows
+from protoblend.site.model.counting.classifier import MOVED, UNCALIBRATED, CountEstimates
 from protoblend.site.model.fitting import find_class_mean_rows
 from protoblend.site.model.state import ModelState
 from protoblend.site.model.state_fit import Fit, collect_data

@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.protocol.limits import MIN_UNLABELLED_COUNT
+from protoblend.site.arrays import Floats, compute_quantiles
 from protoblend.site.encoder import FeatureEncoder
-from protoblend.site.model.arrays import Floats, compute_quantiles
 from protoblend.site.model.unlabelled import UnlabelledRows
 
 DAY_SECONDS = 86400.0

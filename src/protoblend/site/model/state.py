@@ -12,20 +12,20 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.archive import Arrays, add_prefix, select_prefix
+from protoblend.site.arrays import ClassMeans, Floats
 from protoblend.site.encoder import Encoder, FeatureEncoder, MissingEncoder
-from protoblend.site.model.arrays import ClassMeans, Floats
-from protoblend.site.model.block_log import validate_entries
 from protoblend.site.model.history import BlendHistory
-from protoblend.site.model.label_log import LabelLog, LogChunk
 from protoblend.site.model.parameters import Parameters
-from protoblend.site.model.sample_upgrade import (
+from protoblend.site.model.shared_mean import SharedMean
+from protoblend.site.model.unlabelled import UnlabelledRows, create_row_dtype
+from protoblend.site.samples.block_log import validate_entries
+from protoblend.site.samples.label_log import LabelLog, LogChunk
+from protoblend.site.samples.store import RowRun, SampleStore, create_sample_dtype
+from protoblend.site.samples.upgrade import (
     create_released_dtype,
     upgrade_samples,
     upgrade_version_1,
 )
-from protoblend.site.model.samples import RowRun, SampleStore, create_sample_dtype
-from protoblend.site.model.shared_mean import SharedMean
-from protoblend.site.model.unlabelled import UnlabelledRows, create_row_dtype
 
 Mode = Literal["sharing", "shadow", "none"]
 FORMAT_NAME = "protoblend-site-model"

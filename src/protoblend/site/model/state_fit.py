@@ -4,16 +4,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.arrays import Integers, Rows, find_finite_rows
-from protoblend.site.model.classifier import CountClassifier
+from protoblend.site.arrays import Integers, Rows, find_finite_rows
 from protoblend.site.model.coordinates import convert_rows, is_invertible
+from protoblend.site.model.counting.classifier import CountClassifier
+from protoblend.site.model.fit.labelled import SiteData
+from protoblend.site.model.fit.sample_statistics import SampleSet
 from protoblend.site.model.fitting import detect_move, fit_classifier, is_blend_harmful
 from protoblend.site.model.history import BlendHistory
-from protoblend.site.model.labelled import SiteData
-from protoblend.site.model.sample_statistics import SampleSet
-from protoblend.site.model.samples import WINDOW_SIZE
 from protoblend.site.model.state import ModelState
 from protoblend.site.model.unlabelled import split_runs
+from protoblend.site.samples.store import WINDOW_SIZE
 
 # A stream of samples causes this many fits while their number doubles.
 _FITS_PER_DOUBLING = 16

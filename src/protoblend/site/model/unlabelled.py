@@ -11,11 +11,13 @@ from typing import NamedTuple, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import (
+from protoblend.site.arrays import (
+    MIN_CHECKED_FEATURE_COUNT,
     Booleans,
     Integers,
     Rows,
     compute_squared_distances,
+    find_flat_rows,
     normalize_rows,
 )
 
@@ -32,8 +34,6 @@ _MIN_BLOCK_LENGTH = 8 * RUN_LENGTH
 _OUTLIER_RATIO = 2.5
 # A sensor is stuck from this repetition of one row on.
 _STUCK_REPEAT_COUNT = 3
-# With fewer features, a healthy sensor may repeat a row.
-_MIN_CHECKED_FEATURE_COUNT = 4
 
 _Rows = TypeVar("_Rows", bound=Rows)
 
@@ -92,7 +92,7 @@ class UnlabelledRows(NamedTuple):
         No repeated or flat row is accepted.
         """
         repeat_counts, is_flat = np.zeros(len(features), np.int64), find_flat_rows(features)
-        if features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT:
+        if features.shape[1] >= MIN_CHECKED_FEATURE_COUNT:
             repeat_counts = self._count_repeats(features)
         state = self
         if adds_rows and len(features):
@@ -132,12 +132,6 @@ class UnlabelledRows(NamedTuple):
         is_changed = (features != np.concatenate([self.last_row[None], features])[:-1]).any(axis=1)
         starts = np.where(is_changed, positions, -1 - self.repeat_count)
         return np.asarray(positions - np.maximum.accumulate(starts))
-
-
-def find_flat_rows(features: NDArray[np.float32]) -> Booleans:
-    """Mark the rows that have one value, such as 0, in every feature."""
-    is_flat = (features == features[:, :1]).all(axis=1)
-    return np.asarray(is_flat & (features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT))
 
 
 def split_runs(rows: _Rows) -> _Rows:

@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.site.arrays import Booleans, Floats, Integers
 from protoblend.site.labels import NO_LABEL, select_samples
 from protoblend.site.model import SiteModel
-from protoblend.site.model.arrays import Booleans, Floats, Integers
-from protoblend.site.model.label_log import MIN_UNKNOWN_LABEL
-from protoblend.site.model.samples import SampleStore, create_samples
+from protoblend.site.samples.label_log import MIN_UNKNOWN_LABEL
+from protoblend.site.samples.store import SampleStore, create_samples
 from protoblend.site.state.row_history import RowHistory
 
 _BATCH_SIZE = 1024

@@ -17,7 +17,7 @@ from protoblend.site.client.state_file import open_database, read_state_file
 from protoblend.site.encoder import convert_features
 from protoblend.site.errors import StateError
 from protoblend.site.model import SiteModel
-from protoblend.site.model.samples import create_samples
+from protoblend.site.samples.store import create_samples
 from protoblend.site.state.record_log import archive_file
 
 _Content = TypeVar("_Content")

@@ -11,6 +11,7 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
+from protoblend.site.arrays import Floats
 from protoblend.site.errors import StateError
 from protoblend.site.label_requests import (
     MIN_PERIOD_ROW_COUNT,
@@ -20,7 +21,6 @@ from protoblend.site.label_requests import (
     choose_requests,
 )
 from protoblend.site.labels import NO_LABEL
-from protoblend.site.model.arrays import Floats
 from protoblend.site.state.row_history import RETENTION_SECONDS, RowHistory
 from protoblend.site.state.store import SiteStore
 

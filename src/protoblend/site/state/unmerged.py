@@ -15,9 +15,9 @@ from pathlib import Path
 import numpy as np
 
 from protoblend.site.labels import NO_LABEL
-from protoblend.site.model.block_log import merge_block_logs
-from protoblend.site.model.label_log import LABEL_BITS
-from protoblend.site.model.samples import select_columns
+from protoblend.site.samples.block_log import merge_block_logs
+from protoblend.site.samples.label_log import LABEL_BITS
+from protoblend.site.samples.store import select_columns
 from protoblend.site.state.content import SiteContent
 from protoblend.site.state.record_log import RecordLog
 

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from protoblend import AuthenticationError, StateError
-from protoblend.site.model import estimator
+from protoblend.site.model.upload import builder
 from protoblend.site.state.record_log import FILE_NAMES
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
@@ -56,7 +56,7 @@ def read_saved_rows(directory):
 
 def record_blocks(monkeypatch):
     """Return the blocks behind each prototype that is built, as sets of rows, by its bytes."""
-    blocks, compute_prototypes = {}, estimator.compute_prototypes
+    blocks, compute_prototypes = {}, builder.compute_prototypes
 
     def compute_and_record(store, encoder):
         prototypes, is_published = (
@@ -71,7 +71,7 @@ def record_blocks(monkeypatch):
             }
         return prototypes
 
-    monkeypatch.setattr(estimator, "compute_prototypes", compute_and_record)
+    monkeypatch.setattr(builder, "compute_prototypes", compute_and_record)
     return blocks
 
 

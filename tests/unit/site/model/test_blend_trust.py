@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from protoblend import SiteModel
-from protoblend.site.model.curve_fit import CurveCounts
+from protoblend.site.model.counting.curve_fit import CurveCounts
+from protoblend.site.model.counting.trust import BlendTrust
 from protoblend.site.model.parameters import Parameters
-from protoblend.site.model.trust import BlendTrust
 from tests.support.toy_site import ALL_CLASSES, ToySite, create_blend
 from tests.unit.site.model.test_whole_days import Room
 from tests.unit.site.model.test_wrong_counts import compute_mae, train_model

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from protoblend.site.model.arrays import ClassMeans
-from protoblend.site.model.calibration import fit_calibration
+from protoblend.site.arrays import ClassMeans
+from protoblend.site.model.fit.calibration import fit_calibration
 
 DOCUMENT = json.loads((Path(__file__).parents[4] / "docs/vectors/calibration.json").read_text())
 

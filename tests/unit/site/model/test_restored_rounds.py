@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from protoblend.site.model.arrays import ClassMeans
+from protoblend.site.arrays import ClassMeans
 from protoblend.site.model.history import BlendHistory
 from tests.support.promises import BrokenPromiseError, check_promise
 

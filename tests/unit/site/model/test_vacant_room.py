@@ -5,9 +5,9 @@ from functools import partial
 import numpy as np
 import pytest
 
-from protoblend.site.model.alignment import Sample, align_curve, estimate_curve_error
-from protoblend.site.model.curve import LabelledCurve
-from protoblend.site.model.noise import Metric
+from protoblend.site.model.adaptation.alignment import Sample, align_curve, estimate_curve_error
+from protoblend.site.model.fit.curve import LabelledCurve
+from protoblend.site.model.fit.metric import Metric
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.unlabelled import split_runs
 from tests.unit.site.model.test_wrong_counts import (

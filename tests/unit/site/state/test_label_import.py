@@ -10,7 +10,7 @@ import pytest
 
 from protoblend import create_encoder
 from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
-from protoblend.site.model import samples
+from protoblend.site.samples import store as samples
 from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.label_upgrade import ReleasedSource, upgrade_sources
 from protoblend.site.state.row_history import RowHistory

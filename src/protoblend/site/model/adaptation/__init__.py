@@ -1,0 +1,1 @@
+"""Adapts the count curve and the metric to unlabelled rows."""

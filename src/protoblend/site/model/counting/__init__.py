@@ -1,0 +1,1 @@
+"""Turns fitted curves into counts, intervals and statuses."""

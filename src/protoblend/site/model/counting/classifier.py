@@ -1,0 +1,107 @@
+"""`CountClassifier`: a site's fitted curves, and the counts, intervals and statuses they give."""
+
+from dataclasses import dataclass
+from typing import NamedTuple, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.site.arrays import Booleans, Floats, Integers, Rows
+from protoblend.site.model.counting.curve_fit import CurveCounts, CurveFit
+from protoblend.site.model.counting.support import Support
+from protoblend.site.model.counting.trust import BlendTrust
+
+# A row has the last of these that applies. docs/agent.md defines them.
+STATUSES = OK, UNCERTAIN, UNCALIBRATED, OUT_OF_RANGE, MOVED, STUCK = (
+    "ok",
+    "uncertain",
+    "uncalibrated",
+    "out_of_range",
+    "moved",
+    "stuck",
+)
+_STATUS_DTYPE = np.array(STATUSES).dtype
+
+
+class _Counts(NamedTuple):
+    counts: Integers
+    low: Integers
+    high: Integers
+
+
+class CountEstimates(_Counts):
+    """For each row, the count and the inclusive bounds of its 80% interval.
+
+    `status` is one of `STATUSES` for each row. It is an attribute, and no item of the tuple.
+    """
+
+    status: NDArray[np.str_]
+
+    def __new__(
+        cls, counts: Integers, low: Integers, high: Integers, status: NDArray[np.str_] | str = OK
+    ) -> Self:
+        estimates = super().__new__(cls, counts, low, high)
+        estimates.status = np.full(len(counts), status, _STATUS_DTYPE)
+        return estimates
+
+
+@dataclass(frozen=True)
+class CountClassifier:
+    # Fitted to the samples and the blend.
+    main: CurveFit
+    # Fitted without the blend. It and `trust` exist if the site has a blend and a count of its own.
+    local: CurveFit | None
+    # Exists if `main` assumes a nearly constant gain, because it cannot tell a gain from people.
+    free_gain: CurveFit | None
+    trust: BlendTrust | None
+    support: Support
+
+    @property
+    def is_calibrated(self) -> bool:
+        return self.main.is_calibrated
+
+    def estimate_counts(self, rows: Rows) -> CountEstimates:
+        """Count each row by itself."""
+        return self._combine_counts([fit.estimate_counts(rows) for fit in self._fits])
+
+    def filter_counts(self, rows: Rows, belief: Floats) -> tuple[CountEstimates, Floats]:
+        """Count the consecutive `rows[1:]`, and return the `belief` for the next call.
+
+        It holds the belief of each fit. One of another size starts a new sequence.
+        """
+        beliefs = [fit.create_belief() for fit in self._fits]
+        if (ends := np.cumsum([*map(len, beliefs)]))[-1] == len(belief):
+            beliefs = np.split(belief, ends[:-1])
+        results = [
+            fit.filter_counts(rows, part) for fit, part in zip(self._fits, beliefs, strict=True)
+        ]
+        estimates = self._combine_counts([counts for counts, _ in results])
+        return estimates, np.concatenate([part for _, part in results])
+
+    @property
+    def _fits(self) -> list[CurveFit]:
+        return [fit for fit in (self.main, self.local, self.free_gain) if fit]
+
+    def _combine_counts(self, parts: list[CurveCounts]) -> CountEstimates:
+        """`parts` are those of `_fits`. The interval widens where they disagree."""
+        main = parts[0]
+        medians, low, high = main.medians, main.low, main.high
+
+        def extend_interval(part: CurveCounts, is_used: Booleans | bool) -> None:
+            np.minimum(low, part.low, out=low, where=is_used)
+            # Only `main` knows whether a row is beyond all known counts.
+            part_high = np.minimum(part.high, self.main.max_known_count)
+            np.maximum(high, part_high, out=high, where=is_used)
+
+        if self.trust:
+            medians = self.trust.move_medians(parts[1], main)
+            extend_interval(parts[1], True)
+        if self.free_gain:
+            # Its interval is always wide, so it is used only where it gives another count.
+            extend_interval(parts[-1], np.abs(parts[-1].medians - main.medians) > 1)
+        estimates = CountEstimates(np.rint(medians).astype(np.int64), low, high)
+        estimates.status[~self.support.find_supported_rows(*estimates)] = UNCERTAIN
+        if not self.is_calibrated:
+            estimates.status[:] = UNCALIBRATED
+        estimates.status[main.is_beyond] = OUT_OF_RANGE
+        return estimates

@@ -1,0 +1,1 @@
+"""The count curve and the metric that a site's samples and blends give."""

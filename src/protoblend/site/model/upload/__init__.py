@@ -1,0 +1,1 @@
+"""What a site's upload holds beside its prototypes."""

@@ -1,0 +1,1 @@
+"""A site's labelled samples, and the prototypes that it publishes of them."""

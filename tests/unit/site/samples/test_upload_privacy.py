@@ -1,0 +1,374 @@
+"""No series of uploads reveals a sample, or more than one unlabelled mean a day."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from benchmarks.upload_privacy import HISTORIES, History, measure_error
+from protoblend import SiteModel, create_encoder
+from protoblend.site.model.shared_mean import DAY_SECONDS
+from protoblend.site.samples import store as samples
+from protoblend.site.state.store import SiteStore
+from tests.support.samples import Observer
+from tests.support.toy_site import create_blend
+
+START_TIME = 1_800_000_000
+
+
+@pytest.fixture(autouse=True)
+def seed_secrets(monkeypatch):
+    """Each new state still gets another secret."""
+    monkeypatch.setattr("secrets.token_bytes", np.random.default_rng(0).bytes)
+
+
+def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
+    rows, encoder = np.random.default_rng(1).normal(size=(4, 8)), create_encoder(8)
+
+    def compute_recovery_error(decimal_counts):
+        """Publish each three of the four rows, with a reset in between, and solve for the rows."""
+        model, sums = SiteModel(encoder), []
+        for index, decimal_count in enumerate(decimal_counts):
+            model.add_samples(np.delete(rows, index, 0).round(decimal_count), [1] * 3)
+            if not (upload := model.build_upload()).classes:
+                return np.inf
+            sums.append(3 * upload.get_prototypes()[0])
+            model = model.create_successor(encoder)
+        return np.abs(sum(sums) / 3 - np.array(sums) - rows).max()
+
+    assert compute_recovery_error([6] * 4) > 0.5
+    error = compute_recovery_error([6, 5, 4, 3])
+    assert error > 0.5
+
+
+def test_blend_changes_no_prototype_of_a_training_site():
+    rows, encoder = (
+        np.random.default_rng(0).normal(size=(12, 8)),
+        create_encoder(8, 6, trains_locally=True),
+    )
+    model = SiteModel(encoder)
+    model.add_samples(rows, np.tile(np.arange(4), 3))
+    expected = model.build_upload().prototypes
+    model.apply_blend(create_blend(encoder, rows[:4], range(4)))
+    assert model.build_upload().prototypes == expected
+
+
+def create_observer(seed, row_count=24):
+    """Return it with a model. Its estimator needs far more features than there are blocks."""
+    rows = np.random.default_rng(seed).normal(size=(row_count, 1024))
+    return Observer(rows), SiteModel(create_encoder(1024))
+
+
+@pytest.mark.parametrize("window_size", [15, 2048])
+@pytest.mark.parametrize("event", ["correction", "reset"])
+def test_corrections_and_resets_reveal_no_more_than_one_block(monkeypatch, event, window_size):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
+    (observer, model), random = create_observer(0), np.random.default_rng(1)
+    for step in range(25):
+        if event == "reset" and step % 3 == 0:
+            model = SiteModel.from_records(model.create_successor(model.encoder).export_records())
+        rows = observer.rows[random.integers(16) :][:9]
+        model.set_labels(rows, np.full(9, random.integers(-(event == "correction"), 2)))
+        observer.observe_upload(model)
+    assert len(observer.sums) > 20
+    # The exact mean of a block has the error 0.82, with a standard error of 0.03.
+    assert observer.compute_min_error() > 0.75
+
+
+def test_repeated_deletions_do_not_average_the_noise_out():
+    observer, model = create_observer(0, 7)
+    for indices in 2 * [*itertools.combinations(range(7), 3)]:
+        model = SiteModel(model.encoder)
+        model.add_samples(observer.rows[list(indices)], [1] * 3)
+        observer.observe_upload(model)
+    assert observer.compute_min_error() > 0.4
+
+
+def compute_recovery_errors(rows, create_model, repeat_count=1, decode=lambda row: row):
+    """Publish each three of the four `rows` from a new state, and solve for the rows."""
+    sums = np.zeros(rows.shape)
+    for index in repeat_count * [*range(4)]:
+        model = create_model()
+        model.add_samples(np.delete(rows, index, 0), [1] * 3)
+        sums[index] += 3 * decode(model.build_upload().get_prototypes()[0]) / repeat_count
+    return sums.sum(axis=0) / 3 - sums - rows
+
+
+def test_deletions_do_not_reveal_what_correlated_features_have_in_common():
+    random, errors = np.random.default_rng(0), []
+    for _ in range(20):
+        rows = random.normal(0, 0.95, (4, 1)) + random.normal(0, 0.3, (4, 100))
+        errors.append(compute_recovery_errors(rows, lambda: SiteModel(create_encoder(100))).mean(1))
+    assert np.sqrt(np.square(errors).mean()) > 0.35
+
+
+def test_repeated_deletions_do_not_reveal_integer_rows():
+    rows = np.random.default_rng(0).normal(0, 10, (4, 64)).round()
+    errors = compute_recovery_errors(rows, lambda: SiteModel(create_encoder(64)), 25)
+    assert errors.std() > 3.5
+
+
+class ProjectionEncoder:
+    space, feature_count, dimension = "projection", 8, 512
+    weights = np.random.default_rng(0).normal(size=(8, 512))
+
+    def encode(self, features):
+        return features @ self.weights
+
+
+def test_deletions_do_not_reveal_the_rows_of_a_wide_custom_embedding():
+    rows, encoder = np.random.default_rng(1).normal(size=(4, 8)), ProjectionEncoder()
+    inverse = np.linalg.pinv(encoder.weights)
+    errors = compute_recovery_errors(rows, lambda: SiteModel(encoder), 1, lambda row: row @ inverse)
+    assert errors.std() > 0.35
+
+
+def test_many_roundings_after_resets_do_not_reveal_a_sample():
+    random, model = np.random.default_rng(0), SiteModel(create_encoder(64))
+    rows, sums = random.normal(size=(4, 64)), np.zeros((4, 64))
+    for index in 25 * [*range(4)]:
+        model = model.create_successor(model.encoder)
+        model.add_samples(np.delete(rows, index, 0) + random.normal(0, 1e-4, (3, 64)), [1] * 3)
+        sums[index] += 3 * model.build_upload().get_prototypes()[0] / 25
+    assert np.std(sums.sum(axis=0) / 3 - sums - rows) > 0.35
+
+
+@pytest.mark.parametrize(
+    ("history", "signal_name", "min_error"),
+    [
+        (History("replay", repeat_count=10, is_in_runs=True), "32 integers", 0.45),
+        (History("replay", repeat_count=10, held_count=2), "common factor of integers", 0.3),
+        (History("replay", repeat_count=10, jitter=1e-3), "64 floats", 0.35),
+        (HISTORIES["35 deletions, 7 rows"], "32 integers", 0.4),
+    ],
+)
+def test_least_squares_over_all_uploads_reveals_no_sample(history, signal_name, min_error):
+    assert measure_error(history, signal_name, range(2)) > min_error
+
+
+@pytest.mark.parametrize(
+    ("history", "signal_name", "min_error"),
+    [
+        (History("deletion", repeat_count=9, jitter=1e-3), "64 floats", 0.3),
+        (HISTORIES["35 deletions, 7 rows"], "common factor", 0.12),
+    ],
+)
+def test_noise_that_cannot_be_repeated_averages_out_no_faster_than_documented(
+    history, signal_name, min_error
+):
+    assert measure_error(history, signal_name, range(3)) > min_error
+
+
+def test_noise_grows_with_resets_that_removed_samples():
+    def measure_noise(model):
+        model = SiteModel.from_records(model.export_records())
+        model.add_samples(rows, [1] * 3)
+        return np.std(model.build_upload().get_prototypes() - rows.mean(axis=0))
+
+    rows, model = np.random.default_rng(0).normal(size=(3, 256)), SiteModel(create_encoder(256))
+    expected = measure_noise(model)
+    for _ in range(30):
+        model = model.create_successor(model.encoder)
+    assert measure_noise(model) == expected
+    for _ in range(30):
+        model.add_samples(rows, [1] * 3)
+        model = model.create_successor(model.encoder)
+    assert measure_noise(model) > 2 * expected
+
+
+def create_seeded_model(feature_count):
+    return SiteModel(create_encoder(feature_count), noise_secret=bytes(range(16)))
+
+
+@pytest.mark.parametrize(
+    ("feature_count", "repeat_count"),
+    [
+        (32, 1),
+        (5, 1),
+        (32, 2),
+    ],
+)
+def test_replays_of_integer_rows_with_other_times_do_not_reveal_a_sample(
+    feature_count, repeat_count
+):
+    rows = np.random.default_rng(0).normal(0, 10, (4, feature_count)).round()
+    model, total, sums = create_seeded_model(feature_count), 0, np.zeros(rows.shape)
+    # The first row of each block occurs `repeat_count` times.
+    weights = np.array([np.insert([repeat_count, 1, 1], index, 0) for index in range(4)])
+    for step in range(100):
+        block = rows.repeat(weights[step % 4], axis=0)
+        model.add_samples(block, [1] * len(block), 1000.5 * step + np.arange(len(block)))
+        upload, previous_total = model.build_upload(), total
+        total = upload.sample_counts[0] * upload.get_prototypes()[0].astype(np.float64)
+        sums[step % 4] += (total - previous_total) / 25
+    errors = np.linalg.solve(weights, sums) - rows
+    assert (errors if repeat_count == 1 else errors[0]).std() > 3.5
+
+
+@pytest.mark.parametrize(("feature_count", "zero_share"), [(2, 0), (8, 0.3), (8, 0.7)])
+def test_noise_of_frequent_integer_rows_does_not_bias_the_prototype(feature_count, zero_share):
+    random, model = np.random.default_rng(0), create_seeded_model(feature_count)
+    rows = random.poisson(5, (1500, feature_count)) * (random.random((1500, 1)) >= zero_share)
+    model.add_samples(rows, [1] * 1500, np.arange(1500))
+    errors = model.build_upload().get_prototypes()[0] - model.get_samples()[0].mean(axis=0)
+    assert np.sqrt(np.square(errors).mean()) < 0.15 * rows.std()
+
+
+@pytest.mark.parametrize(
+    ("feature_count", "step", "has_float_feature"),
+    [
+        (512, 1, False),
+        (8, 0.1, False),
+        (512, 1, True),
+        (512, 100, False),
+    ],
+)
+def test_upload_does_not_show_which_quantized_features_a_block_shares(
+    feature_count, step, has_float_feature
+):
+    random, is_shared = np.random.default_rng(0), []
+    for _ in range(2048 // feature_count):
+        values = random.normal(size=(3, feature_count)).round()
+        rows, model = step * values, create_seeded_model(feature_count)
+        rows[:, 0] += has_float_feature * random.normal(size=3)
+        model.add_samples(rows, [1] * 3)
+        mean = model.build_upload().get_prototypes()[0] / step
+        is_shared.extend((values == mean.round()).all(axis=0)[np.abs(mean - mean.round()) < 0.02])
+    # That share is 0.26 for the exact mean.
+    assert np.mean(is_shared) < 0.35
+
+
+def test_noise_of_a_constant_feature_is_below_the_quantization_step():
+    model = create_seeded_model(2)
+    model.add_samples([[0.002, 10.125], [0.002, 20.5], [0.002, 30.75]], [1] * 3)
+    assert 1e-6 < abs(model.build_upload().get_prototypes()[0, 0] - 0.002) < 0.001
+
+
+def test_noise_of_a_constant_feature_has_the_step_that_another_class_shows():
+    rows, model = np.random.default_rng(0).normal(size=(6, 128)), create_seeded_model(128)
+    rows[:, :32] = np.repeat([0, 1000], 3)[:, None]
+    rows[:, 32:64] = np.repeat([0, 0.001], 3)[:, None]
+    model.add_samples(rows, np.repeat([0, 1], 3))
+    prototype = model.build_upload().get_prototypes()[0]
+    assert 0.03 < prototype[:32].mean() / 1000 < 0.2
+    assert 0.03 < prototype[32:64].mean() / 0.001 < 0.2
+
+
+def test_features_that_are_always_zero_stay_magnitudes():
+    rows, model = np.random.default_rng(0).normal(20, 1, (30, 64)), SiteModel(create_encoder(64))
+    rows[:, :12] = 0
+    model.add_samples(rows, [1] * 30)
+    values = model.build_upload().get_prototypes()[0, :12]
+    assert 0 < values.min() < values.max() < 0.1
+
+
+def test_noise_cannot_be_projected_out_of_a_wide_embedding():
+    rows, encoder = np.random.default_rng(0).normal(size=(3, 8)), create_encoder(8, 512)
+    model = SiteModel(encoder)
+    model.add_samples(rows, [1] * 3)
+    assert np.std(encoder.decode(model.build_upload().get_prototypes()) - rows.mean(axis=0)) > 0.15
+
+
+@pytest.mark.parametrize(("decimal_count", "is_repeatable"), [(0, False), (4, True)])
+def test_noise_of_guessable_rows_has_a_secret_seed(decimal_count, is_repeatable):
+    rows, uploads = np.random.default_rng(0).normal(size=(9, 40)).round(decimal_count), []
+    for _ in range(2):
+        model = SiteModel(create_encoder(40))
+        model.add_samples(rows, [1] * 9, np.arange(9))
+        uploads.append(model.build_upload())
+        assert SiteModel.from_records(model.export_records()).build_upload() == uploads[-1]
+    assert (uploads[0] == uploads[1]) == is_repeatable
+
+
+def test_site_has_a_secret_for_scaled_integers_and_keeps_it(tmp_path):
+    def build_prototypes(name):
+        with SiteStore(tmp_path / name) as store:
+            store.set_encoder(create_encoder(2))
+            store.model.add_samples(np.array([[3, 7], [4, 9], [6, 8]]) / 255, [1] * 3)
+            store.save()
+            return store.model.build_upload().prototypes
+
+    assert build_prototypes("first") == build_prototypes("first") != build_prototypes("second")
+
+
+def test_held_reading_is_as_hidden_as_one_row_of_a_block():
+    rows, model = np.random.default_rng(0).normal(size=(3, 512)), SiteModel(create_encoder(512))
+    model.add_samples(rows[[0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0, 2]], [1] * 12, ids=range(12))
+    upload = model.build_upload()
+    assert upload.sample_counts == (12,)
+    assert np.std(upload.get_prototypes() - rows[0]) > 0.82
+
+
+def test_device_that_boots_in_1970_publishes_one_mean_a_day(monkeypatch):
+    def count_means(boot_time):
+        model, generator = SiteModel(create_encoder(8)), np.random.default_rng(0)
+
+        def publish_mean(now, count):
+            monkeypatch.setattr("time.time", lambda: now)
+            model.add_unlabelled_rows(10 + count + generator.normal(0, 0.1, (1024, 8)))
+            return model.build_upload().unlabelled_mean
+
+        assert publish_mean(START_TIME, 0)
+        means = set()
+        for count in (2, 4, 6):
+            publish_mean(boot_time, count)
+            means.add(publish_mean(START_TIME + 3 * DAY_SECONDS, count))
+        return len(means)
+
+    assert count_means(START_TIME + 3 * DAY_SECONDS) == 1
+    mean_count = count_means(DAY_SECONDS)
+    assert mean_count == 1
+
+
+@pytest.mark.parametrize("first_time", [DAY_SECONDS, 2 * START_TIME])
+def test_mean_changes_daily_after_one_that_had_a_wrong_time(monkeypatch, first_time):
+    model, generator, means = SiteModel(create_encoder(8)), np.random.default_rng(0), []
+    for hour in range(0, 72, 12):
+        for now in first_time, START_TIME + 3600 * hour:
+            monkeypatch.setattr("time.time", lambda now=now: now)
+            model.add_unlabelled_rows(generator.normal(size=(1024 if means else 32768, 8)))
+            means.append(model.build_upload().unlabelled_mean)
+    assert [means.index(mean) for mean in means] == 5 * [0] + 4 * [5] + 3 * [9]
+
+
+def test_samples_with_other_columns_after_resets_are_as_hidden_as_in_one_block():
+    rows, encoder = np.random.default_rng(0).normal(size=(4, 512)), create_encoder(509)
+    model, sums = SiteModel(encoder), []
+    for index in range(4):
+        model.add_samples(np.delete(rows, index, 0)[:, [*range(508), 508 + index]], [1] * 3)
+        sums.append(3 * model.build_upload().get_prototypes()[0, :508])
+        model = model.create_successor(encoder)
+    error = np.std(sum(sums) / 3 - np.array(sums) - rows[:, :508])
+    assert error > 0.9 * np.std(rows[:3] - rows[:3].mean(axis=0))
+
+
+def test_noise_is_small_and_stays_through_restarts_and_new_samples(tmp_path):
+    rows, model = np.random.default_rng(0).normal(size=(35, 64)), SiteModel(create_encoder(64))
+    model.add_samples(rows[:30], [1] * 30)
+    [prototype] = model.build_upload().get_prototypes()
+    # The standard error of the mean is 0.18.
+    assert 0.05 < np.std(prototype - rows[:30].mean(axis=0)) < 0.18
+    model.add_samples(rows[30:], [1, 1, 2, 2, 2])
+    model.save(tmp_path / "model")
+    assert np.array_equal(
+        SiteModel.load(tmp_path / "model").build_upload().get_prototypes()[0], prototype
+    )
+
+
+def test_samples_that_are_added_again_after_deletions_of_the_state_cannot_be_isolated():
+    rows = np.random.default_rng(1).normal(size=(4, 8))
+    assert np.abs(compute_recovery_errors(rows, lambda: SiteModel(create_encoder(8)))).max() > 0.5
+
+
+def test_noise_of_a_block_is_small_and_stays_through_restarts_and_resets():
+    rows, encoder = np.random.default_rng(0).normal(size=(33, 64)), create_encoder(64)
+    model, prototypes = SiteModel(encoder), []
+    model.add_samples(rows[30:], [1] * 3)
+    for step in 1, -1, 1:
+        model = model.create_successor(encoder)
+        model.add_samples(rows[:30][::step], [1] * 30)
+        model = SiteModel.from_records(model.export_records())
+        prototypes.append(model.build_upload().get_prototypes()[0])
+    assert np.ptp(prototypes, axis=0).max() < 1e-6
+    # The standard error of the mean is 0.18.
+    assert 0.05 < np.std(prototypes[0] - rows[:30].mean(axis=0)) < 0.18
