@@ -20,6 +20,7 @@ from types import SimpleNamespace
 
 import aiofastnet
 import msgspec
+import numpy as np
 import uvloop
 
 from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, verify_version_once
@@ -27,7 +28,7 @@ from protoblend.delivery.blend_source import BlendSource
 from protoblend.delivery.long_poll import Delivery
 from protoblend.node.state.front_ends import FrontEnd
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.rounds import RoundRecord
+from protoblend.protocol.rounds import ReceiptColumns, RoundRecord
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import decode_canonical, encode_canonical
 from protoblend.rounds.index import convert_columns, merge_indexes
@@ -64,11 +65,11 @@ class Cluster:
         self.round, self.newest_closed_round, self.oldest_upload_round = 1, None, 0
         self.latest_rounds, self.closed_rounds = {}, {}
         self.generations = dict.fromkeys(uploads, 1)
-        columns = SimpleNamespace(
-            site_ids=list(uploads),
-            digests=[bytes(32)] * len(uploads),
-            sketches=[compute_sketch(upload) for upload in uploads.values()],
-            payload_rounds=[1] * len(uploads),
+        columns = ReceiptColumns(
+            site_ids=np.array(list(uploads), np.bytes_),
+            digests=np.zeros(len(uploads), "V32"),
+            sketches=np.array([compute_sketch(upload) for upload in uploads.values()], np.uint64),
+            payload_rounds=np.ones(len(uploads), np.int64),
         )
         self.index = merge_indexes([convert_columns(columns)])
         self.index.attach_uploads(uploads)

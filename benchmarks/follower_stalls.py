@@ -18,7 +18,7 @@ from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.log.interface import Checkpoint, CompactedError, LogPage
 from protoblend.control.state import commands
 from protoblend.control.state.initial_state import create_initial_state
-from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.sites import SiteRecord
 from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.replication.voters import Membership

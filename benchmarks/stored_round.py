@@ -1,26 +1,31 @@
 """Gives a local cluster the files that a large fleet leaves when all nodes fail just after a close.
 
-No site connects. The checkpoint holds the sites and their uploads of round 1, and etcd holds the
-receipts of round 2 and its close, in entries of the size that the fleet's upload rate would give.
+No site connects. The checkpoint holds the sites and their uploads of round 1, and etcd and the
+commit records hold the receipts of round 2 and its close, in entries of the size that the fleet's
+upload rate would give.
 """
 
 import asyncio
 import os
 import random
+import shutil
 import signal
 import time
+from unittest import mock
 
 import msgspec
 import numpy as np
 
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.etcd.client import EtcdClient
 from protoblend.control.etcd.log import EtcdLog
 from protoblend.control.log.interface import Checkpoint
+from protoblend.control.log.record.chain import EMPTY_ENTRY, Chain, Frame
+from protoblend.control.log.record.entries import advance_digest, get_state_position
+from protoblend.control.log.record.files import HEAD_FILE, RECORD_DIRECTORY, RecordFiles
 from protoblend.control.state import commands
-from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.sites import SiteRecord
 from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import compute_digest, encode_canonical
@@ -133,17 +138,33 @@ def create_second_round(state, writer, site_indexes, changed_indexes):
 
 
 async def append_commands(logs, logged_commands, head_index):
-    """Append through all of `logs` at once, and return the new head."""
-    entries = map(commands.encode_command, logged_commands)
+    """Append through all of `logs` at once, and return the new entries by index."""
+    entries, pages = map(commands.encode_command, logged_commands), {}
 
     async def append_entries(log):
         nonlocal head_index
         for entry in entries:
             page = await log.append(entry, head_index)
-            head_index = max(head_index, page.head_index)
+            pages.update(page.entries)
+            head_index = max(head_index, page.last_index)
 
     await asyncio.gather(*map(append_entries, logs))
-    return head_index
+    return pages | (await logs[0].read_linearizable(head_index)).entries
+
+
+def store_record(directories, start, entries):
+    """Give each aggregator a commit record with one frame for each entry after `start`."""
+    chain, files = Chain(start), RecordFiles(directories[0])
+    files.load()
+    with mock.patch("os.fdatasync"):
+        for index in range(start.log_index, max(entries)):
+            position, entry = chain.get_position(index), entries.get(index + 1, EMPTY_ENTRY)
+            files.append_frame(Frame(position, [entry], index, index, position == start))
+            chain.append_entry(entry)
+    for directory in directories[1:]:
+        shutil.rmtree(directory / RECORD_DIRECTORY)
+        shutil.copytree(directories[0] / RECORD_DIRECTORY, directory / RECORD_DIRECTORY)
+        shutil.copyfile(directories[0] / HEAD_FILE, directory / HEAD_FILE)
 
 
 async def store_round(local, site_count, upload_size, logged_fraction):
@@ -164,11 +185,13 @@ async def store_round(local, site_count, upload_size, logged_fraction):
         urls = [node.format_url(node.etcd_client_port) for node in config.aggregators]
         client = EtcdClient(http_client, lambda: urls)
         logs = [EtcdLog(client, config.cluster_id, name, urls.__len__) for name in local.node_names]
-        follower = LogFollower(logs[0], None, lambda: 0, None)
-        follower.applied_index, payload = find_newest_checkpoint(stores[0])
-        state = follower.current_state = decode_state(payload)
+        index, payload = find_newest_checkpoint(stores[0])
+        state = decode_state(payload)
         await logs[0].write_filler()
-        await follower.read_to_head()
+        page = await logs[0].read_linearizable(index)
+        for index, entry in page.entries.items():
+            advance_digest(state, index, entry)
+            state.apply(commands.decode_command(entry))
 
         writer, generator = UploadWriter(stores, upload_size), random.Random(0)
         apply_first_round(state, stores, writer, generator.sample(range(site_count), site_count))
@@ -176,14 +199,15 @@ async def store_round(local, site_count, upload_size, logged_fraction):
         changed = [i for i in site_indexes if generator.random() < CHANGED_FRACTIONS[upload_size]]
         commits = create_second_round(state, writer, site_indexes, changed)
         checkpointed_count = round((1 - logged_fraction) * len(commits))
-        for command in commits[:checkpointed_count]:
-            state.apply(command)
+        state.apply_all(commits[:checkpointed_count])
 
-        index = follower.applied_index
+        index = page.last_index
         digest = store_payload(stores, SegmentKey("checkpoint", index), encode_state(state))
         state.checkpoint_digests[index] = digest
         await logs[0].set_checkpoint(Checkpoint(index, digest))
-        index = await append_commands(logs, commits[checkpointed_count:], index)
-        await append_commands(logs, [create_close(state)], index)
+        entries = await append_commands(logs, commits[checkpointed_count:], index)
+        entries |= await append_commands(logs, [create_close(state)], max(entries, default=index))
     for name in local.node_names:
         local.kill_node(name)
+    directories = [store.directory.parent for store in stores]
+    store_record(directories, get_state_position(state, index), entries)

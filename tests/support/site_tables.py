@@ -6,7 +6,7 @@ import numpy as np
 
 from protoblend.control.state import commands
 from protoblend.control.state.initial_state import create_initial_state
-from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.sites import SiteRecord
 from protoblend.protocol.admin import Cohort
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.sketches import compute_sketch

@@ -11,7 +11,6 @@ from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
-import numpy as np
 
 from protoblend.admin.client.api import AdminClient, split_batches
 from protoblend.admin.client.status import collect_status
@@ -69,15 +68,16 @@ class RoundVerifier:
             validate_parameters(record.strategy, parameters, record.algorithm_version)
         except ValueError as error:
             raise AdminError(f"round {record.round} has invalid settings: {error}") from None
-        site_ids, digests, sketches, _ = self._columns = manifest.get_effective_columns()
-        self.site_ids = site_ids
-        is_reference = select_references(record, site_ids, np.array(sketches, np.uint64))
+        self._digests = manifest.get_effective_digests()
+        self.site_ids = site_ids = list(self._digests)
+        self._sketches = manifest.get_effective_columns().sketches
+        is_reference = select_references(record, site_ids, self._sketches)
         self.reference_ids = list(itertools.compress(site_ids, is_reference.tolist()))
         sample = sorted(random.sample(site_ids, min(sample_size or len(site_ids), len(site_ids))))
         self.batches = list(split_batches(sample, _SITES_PER_BATCH))
         self.result = Verification(
             round=record.round,
-            input_digest=compute_input_digest(zip(site_ids, digests, strict=True)),
+            input_digest=compute_input_digest(self._digests.items()),
             site_count=len(site_ids),
             checked_site_count=len(sample),
             mismatches={source: [] for source in sources},
@@ -115,11 +115,11 @@ class RoundVerifier:
         version, selected = self._record.algorithm_version, {}
         has_sketches = version >= FIRST_REFERENCE_VERSION
         for site_id in site_ids:
-            row = bisect.bisect_left(self._columns.site_ids, site_id)
+            row = bisect.bisect_left(self.site_ids, site_id)
             if (
                 (upload := uploads.get(site_id)) is None
-                or compute_upload_digest(upload) != self._columns.digests[row].hex()
-                or (has_sketches and compute_sketch(upload, version) != self._columns.sketches[row])
+                or compute_upload_digest(upload) != self._digests[site_id].hex()
+                or (has_sketches and compute_sketch(upload, version) != self._sketches[row])
             ):
                 raise AdminError(
                     f"the upload of {site_id} in round {self._record.round} does not match its "

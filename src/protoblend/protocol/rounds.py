@@ -1,14 +1,14 @@
 """Round records, and the manifest that lists a closed round's receipts."""
 
-import array
 import bisect
 import hashlib
 import itertools
-import sys
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.protocol.room_types import ALL_ROOM_TYPES
 
@@ -37,11 +37,11 @@ class DeltaBase(NamedTuple):
 
 
 class ReceiptColumns(NamedTuple):
-    site_ids: list[str]
-    digests: list[bytes]
-    # Unsigned 64-bit. Zero in a receipt that was committed before feature level 3.
-    sketches: "array.array[int]"
-    payload_rounds: list[int]
+    site_ids: NDArray[np.bytes_]
+    digests: NDArray[np.void]
+    # Zero in a receipt that was committed before feature level 3.
+    sketches: NDArray[np.uint64]
+    payload_rounds: NDArray[np.int64]
 
 
 class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -129,22 +129,19 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_stored_digests(self) -> list[bytes]:
         """Return the digests of the payloads in this round's segment."""
-        return select_stored_digests(self.digests, self._get_payload_ages())
+        return [self.get_digest(row) for row, age in enumerate(self._get_payload_ages()) if not age]
 
     def get_effective_columns(self, start: int = 0, stop: int | None = None) -> ReceiptColumns:
         """Return the rows from `start` to `stop` that have their site's highest sequence."""
         start, stop, _ = slice(start, stop).indices(self.upload_count)
-        site_ids = self.site_ids[start:stop]
-        next_ids = [*self.site_ids[start + 1 : stop + 1], None]
-        rows = [row for row, site_id in enumerate(site_ids) if site_id != next_ids[row]]
-        digests = self.digests[start * DIGEST_SIZE_BYTES : stop * DIGEST_SIZE_BYTES]
-        sketches = decode_column(
-            bytes(8 * len(site_ids))
-            if self.sketches is msgspec.UNSET
-            else self.sketches[8 * start : 8 * stop]
+        site_ids = np.array([*map(str.encode, self.site_ids[start : stop + 1]), b""])
+        rows = np.flatnonzero(site_ids[: stop - start] != site_ids[1 : stop - start + 1])
+        digests = np.frombuffer(self.digests, f"V{DIGEST_SIZE_BYTES}")
+        sketches = np.frombuffer(self.sketches or bytes(8 * stop), "<u8")
+        ages = np.frombuffer(self._get_payload_ages(), np.uint8)[rows + start].astype(np.int64)
+        return ReceiptColumns(
+            site_ids[rows], digests[rows + start], sketches[rows + start], self.record.round - ages
         )
-        ages = self._get_payload_ages()[start:stop]
-        return select_columns(self.record.round, rows, (site_ids, digests, sketches, ages))
 
     def get_digest(self, index: int) -> bytes:
         return self.digests[index * DIGEST_SIZE_BYTES : (index + 1) * DIGEST_SIZE_BYTES]
@@ -175,41 +172,6 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     def _get_payload_ages(self) -> bytes:
         return bytes(self.upload_count) if self.payload_ages is msgspec.UNSET else self.payload_ages
-
-
-def select_columns(
-    round_number: int,
-    rows: list[int],
-    columns: tuple[list[str], bytes | bytearray, Sequence[int], Sequence[int]],
-) -> ReceiptColumns:
-    """Return `rows` of a round's site identifiers, digests, sketches and payload ages."""
-    (site_ids, digests, sketches, payload_ages), size = columns, DIGEST_SIZE_BYTES
-    return ReceiptColumns(
-        [site_ids[row] for row in rows],
-        [bytes(digests[row * size : (row + 1) * size]) for row in rows],
-        array.array("Q", [sketches[row] for row in rows]),
-        [round_number - payload_ages[row] for row in rows],
-    )
-
-
-def select_stored_digests(digests: bytes | bytearray, payload_ages: bytes) -> list[bytes]:
-    """Return the digests of the rows whose payload age is zero."""
-    starts = (row * DIGEST_SIZE_BYTES for row, age in enumerate(payload_ages) if not age)
-    return [bytes(digests[start : start + DIGEST_SIZE_BYTES]) for start in starts]
-
-
-def encode_column(values: "array.array[int]") -> bytes:
-    """Return unsigned 64-bit `values` in little-endian order."""
-    # On a big-endian machine, `decode_column` swaps the bytes.
-    return decode_column(values.tobytes()).tobytes()
-
-
-def decode_column(content: bytes) -> "array.array[int]":
-    """Invert `encode_column`. Raises `ValueError`."""
-    values = array.array("Q", content)
-    if sys.byteorder == "big":
-        values.byteswap()
-    return values
 
 
 def compute_input_digest(effective_digests: Iterable[tuple[str, bytes]]) -> str:

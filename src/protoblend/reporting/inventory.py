@@ -6,11 +6,12 @@ import heapq
 import itertools
 from collections.abc import AsyncIterator, Callable
 
+import numpy as np
+
 from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.admin import SiteDeletion, SiteFilter, SiteSummary
 from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, ROUNDS_PER_DELTA_BASE
 from protoblend.reporting.site_tags import is_same_tag
-from protoblend.runtime.tasks import iterate_batches
 
 # The sites to handle between two iterations of the event loop: about 3 ms of work.
 _SITES_PER_STEP = 2000
@@ -49,9 +50,8 @@ async def iterate_sites(
 
 async def list_room_types(state: ClusterState) -> list[str]:
     """Return those of the sites' settings, and those of the cohorts in the newest report."""
-    indexes: set[int] = set()
-    async for sites in iterate_batches(list(state.sites.values()), 20 * _SITES_PER_STEP):
-        indexes.update(site.cohort_index for site in sites)
+    rows = state.sites.rows
+    indexes = np.flatnonzero(np.bincount(rows["cohort_index"][rows["is_enrolled"]])).tolist()
     names = {key[0] for period in state.outcomes.rounds[-1:] for key, _ in period.cohorts if key}
     return sorted(names.union(state.cohorts[index].room_type for index in indexes) - {""})
 

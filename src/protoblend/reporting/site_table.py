@@ -3,6 +3,7 @@
 A table is never changed once it is built, so a thread may read it.
 """
 
+import asyncio
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import NamedTuple
 
@@ -81,23 +82,21 @@ class SiteTable(NamedTuple):
         return np.array(numbers, np.intp).take(self.summaries["profile"])
 
 
-def read_enrollment(state: ClusterState, site_ids: list[str]) -> Enrollment:
-    """Return an unsorted part for `merge_enrollments`, without the sites that are deleted."""
-    site_ids = list(filter(state.sites.__contains__, site_ids))
-    records = list(map(state.sites.__getitem__, site_ids))
-    return Enrollment(
-        np.array(site_ids, np.bytes_),
-        np.array([record.cohort_index for record in records], np.int32),
-        np.array([not record.revoked for record in records], bool),
-        np.fromiter(map(state.excluded_sites.__contains__, site_ids), bool),
-        np.array([state.latest_rounds.get(site_id, 0) for site_id in site_ids], np.int64),
-    )
+async def read_enrollment(state: ClusterState) -> Enrollment:
+    """Return the sites that are enrolled at the time of the call, sorted by identifier."""
+    rows, interner = state.sites.rows, state.sites.names.sites
+    is_excluded = np.zeros(len(rows), bool)
+    is_excluded[state.sites.find_sites(state.excluded_sites)] = True
+    latest_rounds = np.maximum(state.latest_rounds.rows["round"], 0)
+    columns = rows["cohort_index"].copy(), ~rows["revoked"], is_excluded, latest_rounds
+    sites = np.flatnonzero(rows["is_enrolled"])
 
+    def sort_columns() -> Enrollment:
+        site_ids = interner.encode_values(sites)
+        order = np.argsort(site_ids, kind="stable")
+        return Enrollment(site_ids.take(order), *(column.take(sites[order]) for column in columns))
 
-def merge_enrollments(parts: list[Enrollment]) -> Enrollment:
-    columns = [np.concatenate(column) for column in zip(*parts, strict=True)]
-    order = np.argsort(columns[0], kind="stable")
-    return Enrollment(*(column.take(order) for column in columns))
+    return await asyncio.to_thread(sort_columns)
 
 
 def match_rows(sorted_ids: NDArray[np.bytes_], site_ids: NDArray[np.bytes_]) -> Rows:

@@ -27,7 +27,6 @@ from protoblend.reporting.site_table import (
     SiteTable,
     TableBuilder,
     match_rows,
-    merge_enrollments,
     read_enrollment,
 )
 from protoblend.reporting.summaries import (
@@ -153,10 +152,7 @@ class TableLoader:
 
     async def _load_enrollment(self) -> Enrollment:
         state = self._follower.state
-        parts = [read_enrollment(state, [])]
-        async for site_ids in iterate_batches(list(state.sites), _SITES_PER_BATCH):
-            parts.append(read_enrollment(state, site_ids))
-        sites = await asyncio.to_thread(merge_enrollments, parts)
+        sites = await read_enrollment(state)
         return await self._restored_rounds.add_latest_rounds(state, sites)
 
     def _find_changes(self, round_number: int, sites: Enrollment, index: ReceiptIndex) -> _Changes:

@@ -97,10 +97,7 @@ class SiteIds(Sequence[str]):
 def convert_columns(columns: ReceiptColumns, first_position: int = 0) -> ReceiptIndex:
     """Return an unsorted part of an index, for `merge_indexes`."""
     return ReceiptIndex(
-        np.array(columns.site_ids, np.bytes_),
-        np.frombuffer(b"".join(columns.digests), f"V{DIGEST_SIZE_BYTES}"),
-        np.array(columns.sketches, np.uint64),
-        np.array(columns.payload_rounds, np.int64),
+        *columns,
         np.arange(first_position, first_position + len(columns.site_ids), dtype=np.int32),
         compute_shards(columns.site_ids),
         np.zeros(len(columns.site_ids), bool),

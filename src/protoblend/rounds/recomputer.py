@@ -9,13 +9,12 @@ from protoblend.protocol.blends import Blend
 from protoblend.rounds.inputs import LostUploadError, RoundInputs
 from protoblend.rounds.loaded import LoadedRound
 from protoblend.rounds.pool import ComputePool
-from protoblend.runtime.tasks import iterate_batches, spawn_task
+from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.blend_cache import AsyncBlendCache
 
 _KEEP_PREPARED_SECONDS = 10.0
 # Preparing a round costs more than this many blends do.
 _EXTRA_SITE_COUNT = 256
-_SITES_PER_STEP = 16384
 
 
 class BlendRecomputer:
@@ -68,7 +67,7 @@ class BlendRecomputer:
         try:
             is_loaded = round_number in self._loaded
             async with self.open_round(round_number) as loaded:
-                site_ids = set() if is_loaded else await self._find_absent_sites(round_number)
+                site_ids = set() if is_loaded else self._find_absent_sites(round_number)
                 site_ids |= self._requested[round_number]
                 blends = await loaded.compute_blends(site_ids)
             # A stalled disk must not hold up the blends.
@@ -77,12 +76,8 @@ class BlendRecomputer:
         finally:
             del self._batches[round_number], self._requested[round_number]
 
-    async def _find_absent_sites(self, round_number: int) -> set[str]:
+    def _find_absent_sites(self, round_number: int) -> set[str]:
         """Return some of the sites that have taken part in no later round."""
         state = self._follower.state
-        absent_ids: list[str] = []
-        async for batch in iterate_batches(list(state.sites), _SITES_PER_STEP):
-            absent_ids += [s for s in batch if state.latest_rounds.get(s, 0) == round_number]
-            if len(absent_ids) >= _EXTRA_SITE_COUNT:
-                break
-        return set(absent_ids[:_EXTRA_SITE_COUNT])
+        is_absent = state.latest_rounds.rows["round"] == round_number
+        return set(state.sites.names.sites.list_values(is_absent.nonzero()[0][:_EXTRA_SITE_COUNT]))

@@ -1,19 +1,19 @@
 """What views and routes may ask of a closed round."""
 
-import array
 import asyncio
 import contextlib
+import itertools
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.control.state.latest_uploads import LatestUploads
 from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.explanations import ClassExplanation
-from protoblend.protocol.rounds import ReceiptColumns
 from protoblend.protocol.uploads import Upload
 from protoblend.rounds.index import ReceiptIndex, Rows, convert_columns
 from protoblend.rounds.inputs import RoundInputs
@@ -67,7 +67,7 @@ class RoundResults:
     async def load_index(self, round_number: int) -> ReceiptIndex:
         """Round 0 has no receipt."""
         if not round_number:
-            return convert_columns(_create_columns())
+            return convert_columns(LatestUploads().select_columns([], 0))
         return (await self._inputs.load_index(round_number))[1]
 
     async def iterate_uploads(
@@ -89,16 +89,11 @@ class RoundResults:
         # The state has no entry for a site that last uploaded under another algorithm version.
         unlisted_sites: dict[int, list[str]] = defaultdict(list)
         async for batch in iterate_batches(site_ids, _SITES_PER_LOOKUP):
-            columns, oldest_round = _create_columns(), state.oldest_payload_round
-            for site_id in batch:
-                if (latest := state.latest_uploads.get_upload(site_id)) is None:
-                    unlisted_sites[state.latest_rounds.get(site_id, 0)].append(site_id)
-                elif latest.payload_round >= oldest_round:
-                    columns.site_ids.append(site_id)
-                    columns.digests.append(latest.digest)
-                    columns.sketches.append(latest.sketch)
-                    columns.payload_rounds.append(latest.payload_round)
-            index = convert_columns(columns)
+            for site_id in itertools.filterfalse(state.latest_uploads.get_upload, batch):
+                unlisted_sites[state.latest_rounds.get(site_id, 0)].append(site_id)
+            index = convert_columns(
+                state.latest_uploads.select_columns(batch, state.oldest_payload_round)
+            )
             with contextlib.suppress(ProblemError):
                 async for uploads in self.iterate_uploads(index, np.arange(len(index.site_ids))):
                     yield uploads
@@ -132,7 +127,3 @@ class RoundResults:
         else:
             async with self._recomputer.open_round(round_number) as loaded:
                 yield loaded
-
-
-def _create_columns() -> ReceiptColumns:
-    return ReceiptColumns([], [], array.array("Q"), [])

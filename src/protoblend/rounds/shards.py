@@ -6,7 +6,6 @@ Nodes may disagree on the map. That only repeats work, because every node comput
 import functools
 import hashlib
 import zlib
-from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,8 +27,9 @@ def compute_shard(site_id: str) -> int:
     return zlib.crc32(site_id.encode()) % _SHARD_COUNT
 
 
-def compute_shards(site_ids: Iterable[str]) -> Shards:
-    return np.fromiter(map(compute_shard, site_ids), np.uint16)
+def compute_shards(site_ids: NDArray[np.bytes_]) -> Shards:
+    checksums = np.fromiter(map(zlib.crc32, site_ids.tolist()), np.uint32, len(site_ids))
+    return (checksums % _SHARD_COUNT).astype(np.uint16)
 
 
 class ShardMap:

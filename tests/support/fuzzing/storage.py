@@ -191,14 +191,20 @@ def check_compressed_payload(content):
 def create_round_export():
     upload = UPLOADS[0]
     digest = bytes.fromhex(uploads.compute_upload_digest(upload))
-    receipts = create_state().open_round
-    receipts.add_upload(commands.UploadReference("bus-1", 1, digest, ""), compute_sketch(upload))
+    sketches = compute_sketch(upload).to_bytes(8, "little")
+    manifest = Manifest(
+        record=create_state().open_round.record,
+        site_ids=["bus-1"],
+        sequences=[1],
+        digests=digest,
+        sketches=sketches,
+    )
     header = archives.ArchiveHeader(
         format_version=archives.FORMAT_VERSION, kind="round export", cluster_id="", created_at=0
     )
     members = {
         "header.json": msgspec.json.encode(header),
-        "rounds/1/manifest": msgspec.msgpack.encode(receipts.build_manifest()),
+        "rounds/1/manifest": msgspec.msgpack.encode(manifest),
         "segments/1.uploads/2": msgspec.msgpack.encode([PAYLOADS[digest]]),
         "blend_digests.json": b'{"bus-1":"0"}',
     }
@@ -242,5 +248,11 @@ TARGETS = {
         check_manifest,
     ),
     "command": Target(list(map(commands.encode_command, COMMANDS)), check_command),
-    "checkpoint": Target([encode_state(create_state(COMMANDS))], check_checkpoint),
+    "checkpoint": Target(
+        [
+            encode_state(msgspec.structs.replace(create_state(COMMANDS), feature_level=level))
+            for level in (2, 4, 5)
+        ],
+        check_checkpoint,
+    ),
 }

@@ -9,7 +9,7 @@ import pytest
 from protoblend.control.state.commands import ChangeSites, CloseRound, NewReceipt
 from protoblend.control.state.initial_state import create_initial_state
 from protoblend.control.state.receipts import UploadOutcome
-from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.sites import SiteRecord
 from protoblend.ingest import batcher
 from protoblend.protocol.errors import ErrorCode, UnavailableError
 from protoblend.protocol.rounds import RoundSettings

@@ -67,7 +67,7 @@ async def test_an_unchanged_upload_writes_no_payload_and_keeps_its_sketch(cluste
     await cluster.close_round()
     await cluster.maintain_disks()
     columns = (await cluster.nodes["c"].archive.get_manifest(2)).get_effective_columns()
-    assert list(zip(*columns, strict=True)) == [("s", CONTENT.digest, CONTENT.sketch, 1)]
+    assert [column.item() for column in columns] == [b"s", CONTENT.digest, CONTENT.sketch, 1]
 
 
 async def test_an_unchanged_delta_is_not_expanded(cluster):

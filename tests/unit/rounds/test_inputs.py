@@ -3,14 +3,14 @@
 import asyncio
 
 import msgspec
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from protoblend.aggregation import PreparedRound
 from protoblend.control.archive.reader import LostRecordsError
-from protoblend.control.state.commands import CommitReceipts, NewReceipt
-from protoblend.control.state.registry import Registry
+from protoblend.control.state.commands import CommitReceipts, IssueTokens, NewReceipt, TokenRecord
 from protoblend.protocol.rounds import ReceiptColumns, compute_input_digest
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import (
@@ -71,7 +71,7 @@ async def commit_uploads(cluster, site_ids, sequence, change_upload=lambda uploa
         upload = generate_upload(UploadRecipe(0, SITE_IDS.index(site_id), sequence, "typical"))
         upload = change_upload(upload)
         records[digest := compute_digest(encode_canonical(upload))] = encode_canonical(upload)
-        receipts.append(NewReceipt(site_id, sequence, 0, digest, "", compute_sketch(upload)))
+        receipts.append(NewReceipt(site_id, sequence, 1, digest, "", compute_sketch(upload)))
     for node in cluster.nodes.values():
         await node.replica.store_records(StoreRequest(SegmentKey("uploads", 1), records))
     await cluster.submit(CommitReceipts(round=1, epoch=0, new=receipts, unchanged=[]))
@@ -80,10 +80,11 @@ async def commit_uploads(cluster, site_ids, sequence, change_upload=lambda uploa
 @pytest.fixture
 async def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(inputs_module, "_MAX_SITE_COUNT_HELD_WHOLE", -1)
-    monkeypatch.setattr(Registry, "is_token_current", lambda *_: True)
     async with ScriptedCluster(
         tmp_path, parameters={"reference_count": REFERENCE_COUNT}
     ) as cluster:
+        tokens = [TokenRecord(site_id, 1, b"verifier") for site_id in SITE_IDS]
+        await cluster.submit(IssueTokens(key_index=-1, tokens=tokens, cohorts={}))
         await commit_uploads(cluster, SITE_IDS, sequence=1)
         yield cluster
 
@@ -148,7 +149,13 @@ DIGESTS = st.binary(min_size=32, max_size=32)
 @given(st.lists(st.dictionaries(st.text("ab-0", min_size=1, max_size=4), DIGESTS), min_size=1))
 def test_an_index_has_the_input_digest_of_the_last_receipt_of_each_site(batches):
     parts = [
-        convert_columns(ReceiptColumns([*batch], [*batch.values()], *[[0] * len(batch)] * 2))
+        convert_columns(
+            ReceiptColumns(
+                np.array([*batch], np.bytes_),
+                np.array([*batch.values()], "V32"),
+                *np.zeros((2, len(batch)), int),
+            )
+        )
         for batch in batches
     ]
     expected = {site_id: digest for batch in batches for site_id, digest in batch.items()}

@@ -42,7 +42,7 @@ def unseal_unfetched_rounds(state: ClusterState, disks: Disks) -> list[str]:
                 f"Round {number} closed while the survivors were down. It keeps the first "
                 f"{receipts.upload_count:,} of its {closed.upload_count:,} receipts."
             )
-        state.unsealed_rounds[number] = receipts
+        state.unsealed_rounds[number] = receipts.bind_names(state.sites.names)
         state.closed_rounds[number] = msgspec.structs.replace(
             closed,
             site_count=len(receipts.site_ids),

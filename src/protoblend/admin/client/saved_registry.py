@@ -6,6 +6,7 @@ import msgspec
 
 from protoblend.admin.errors import AdminError
 from protoblend.control.state.registry import Registry
+from protoblend.control.state.snapshots import decode_registry
 from protoblend.runtime.ownership import write_owned_file
 
 REGISTRY_FILE = "registry.snapshot"
@@ -19,8 +20,9 @@ class SavedRegistry(Registry):
 
 def save_registry(directory: Path, snapshot: bytes) -> None:
     """Save the registry of the encoded `ClusterState`, whose format version it keeps."""
-    registry = msgspec.msgpack.decode(snapshot, type=SavedRegistry)
-    write_owned_file(directory / REGISTRY_FILE, msgspec.msgpack.encode(registry))
+    fields = msgspec.msgpack.decode(snapshot, type=dict[str, msgspec.Raw])
+    saved = {name: fields[name] for name in SavedRegistry.__struct_fields__ if name in fields}
+    write_owned_file(directory / REGISTRY_FILE, msgspec.msgpack.encode(saved))
 
 
 def load_saved_registry(directory: Path) -> SavedRegistry | None:
@@ -29,6 +31,6 @@ def load_saved_registry(directory: Path) -> SavedRegistry | None:
     if not path.exists():
         return None
     try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=SavedRegistry)
+        return decode_registry(path.read_bytes(), SavedRegistry)
     except ValueError as error:
         raise AdminError(f"cannot read {path}: {error}") from None

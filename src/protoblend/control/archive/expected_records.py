@@ -72,11 +72,8 @@ class UploadLister:
 
 async def select_digests(receipts: RoundReceipts, rows: range, payload_round: int) -> list[bytes]:
     """Return the digests of those of `rows` whose payloads are in the segment `payload_round`."""
-    digests: list[bytes] = []
-    async for uploads in iterate_batches(receipts.iterate_uploads(rows), _ROWS_PER_STEP):
-        keys = (receipts.get_payload_key(upload.site_id, upload.sequence) for upload in uploads)
-        digests += (key[1] for key in keys if key and key[0] == payload_round)
-    return digests
+    assert payload_round == receipts.record.round
+    return await asyncio.to_thread(receipts.list_stored_digests, rows.start, rows.stop)
 
 
 async def _load_receipts(

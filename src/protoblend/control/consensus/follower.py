@@ -13,7 +13,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple, NoReturn
 
 from protoblend.control.consensus.record_log import ContradictionError, RecordLog
@@ -54,6 +54,8 @@ _READ_SPACING_SECONDS_PER_WORKER = 0.01
 _ANNOUNCEMENT_FEATURE_LEVEL = 3
 # Other tasks run after entries have been applied for this long.
 _APPLY_STEP_SECONDS = 0.02
+# About 3,000 receipts, or 3 ms.
+_MAX_GROUP_SIZE_BYTES = 64 << 10
 # A call of the log has its own timeout, but the load of a checkpoint can wait for a stalled disk.
 _BARRIER_TIMEOUT_SECONDS = 10.0
 _RETRY_DELAY_SECONDS = 0.05
@@ -65,6 +67,12 @@ _LogCall = Callable[[int], Awaitable[LogPage]]
 
 class _UninitializedError(UnavailableError):
     """The log has no checkpoint, so one on this disk is not known to belong to it."""
+
+
+class _Entry(NamedTuple):
+    log_index: int
+    content: bytes
+    command: Command
 
 
 class _Barrier(NamedTuple):
@@ -367,12 +375,13 @@ class LogFollower:
         # With the lock, concurrent pages do not add up to one long step.
         async with self._apply_lock:
             step_time = time.monotonic()
-            for index, entry in page.entries.items():
+            for group in _group_entries(page, self.applied_index):
                 if time.monotonic() - step_time > _APPLY_STEP_SECONDS:
                     await asyncio.sleep(_TIMER_RESOLUTION_SECONDS)
                     step_time = time.monotonic()
-                if index > self.applied_index:
-                    self._apply_entry(index, entry)
+                # A checkpoint may have been loaded meanwhile.
+                if entries := [item for item in group if item.log_index > self.applied_index]:
+                    self._apply_group(entries)
             self.applied_index = max(self.applied_index, page.last_index)
         self._declare_state()
         if self.applied_index >= page.head_index:
@@ -383,21 +392,23 @@ class LogFollower:
         if self.record_log is not None:
             self.record_log.set_state(self.applied_index, self.state)
 
-    def _apply_entry(self, index: int, entry: bytes) -> None:
+    def _apply_group(self, entries: list[_Entry]) -> None:
         self._require_consistent_state()
-        command, previous_round = decode_command(entry), self.state.round
+        index, previous_round = entries[-1].log_index, self.state.round
         if self.record_log is not None:
-            advance_digest(self.state, index, entry)
+            for entry in entries:
+                advance_digest(self.state, entry.log_index, entry.content)
         try:
-            outcome = self.state.apply(command)
+            outcomes = self.state.apply_all(entry.command for entry in entries)
         except Exception as error:
             self._apply_failure = f"log entry {index} failed with {error!r}; restart this node"
             log_failure(self._apply_failure, error)
             self._set_failure(self._apply_failure)
             raise UnavailableError(self._apply_failure) from None
         self.applied_index = index
-        if command.request_id in self._outcomes:
-            self._outcomes[command.request_id].append(outcome)
+        for entry, outcome in zip(entries, outcomes, strict=True):
+            if entry.command.request_id in self._outcomes:
+                self._outcomes[entry.command.request_id].append(outcome)
         if self.state.round != previous_round:
             self._notify_round_change()
 
@@ -441,6 +452,23 @@ class LogFollower:
         # A checkpoint cannot contain its own digest.
         state.checkpoint_digests[checkpoint.log_index] = checkpoint.digest
         return state
+
+
+def _group_entries(page: LogPage, after_index: int) -> Iterator[list[_Entry]]:
+    """Yield runs of batches of receipts, which are applied together, and each other entry alone."""
+    group: list[_Entry] = []
+    size_bytes = 0
+    for index, content in page.entries.items():
+        if index > after_index:
+            command = decode_command(content)
+            is_mergeable = _is_batch(command) and size_bytes < _MAX_GROUP_SIZE_BYTES
+            if group and not (is_mergeable and _is_batch(group[0].command)):
+                yield group
+                group, size_bytes = [], 0
+            group.append(_Entry(index, content, command))
+            size_bytes += len(content)
+    if group:
+        yield group
 
 
 def _is_batch(command: Command) -> bool:

@@ -70,10 +70,15 @@ class AdminCommand(_Command, frozen=True, kw_only=True):
     change_id: str | None = None
 
 
+Sequence = Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)]
+Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE_BYTES, max_length=DIGEST_SIZE_BYTES)]
+Verifier = Annotated[bytes, msgspec.Meta(max_length=DIGEST_SIZE_BYTES)]
+
+
 class TokenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     site_id: str
     generation: int
-    verifier: bytes
+    verifier: Verifier
 
 
 class Operator(msgspec.Struct, frozen=True):
@@ -90,10 +95,6 @@ class Operator(msgspec.Struct, frozen=True):
     known_to: tuple[str, ...] = ()
     # Level 4, only for `admin`. If set, the other admins have just the key to this list.
     encrypted_site_keys: bytes = b""
-
-
-Sequence = Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)]
-Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE_BYTES, max_length=DIGEST_SIZE_BYTES)]
 
 
 class UploadReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -123,7 +124,7 @@ class NewReceipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     site_id: str
     sequence: Sequence
-    token_generation: int
+    token_generation: Sequence
     digest: Digest
     space_key: str
     sketch: Annotated[int, msgspec.Meta(ge=0)]
@@ -136,10 +137,10 @@ class UnchangedReceipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     site_id: str
     sequence: Sequence
-    token_generation: int
+    token_generation: Sequence
     # The receipt with which the payload was stored: this many rounds ago, with this sequence.
-    payload_age: int
-    payload_sequence: int
+    payload_age: Sequence
+    payload_sequence: Sequence
 
 
 class CommitReceipts(_Command, frozen=True, tag="uploads/2"):

@@ -23,8 +23,8 @@ def choose_first_round(highest_round: int, saved_at: float, now: float) -> int:
 
 def reserve_first_round(snapshot: ClusterState, round_number: int) -> None:
     """Replace the open round by a placeholder for the restored cluster's lowest first round."""
-    snapshot.open_round = RoundReceipts(RoundRecord(round=round_number))
-    snapshot.latest_uploads = LatestUploads()
+    snapshot.open_round = RoundReceipts(RoundRecord(round=round_number), snapshot.sites.names)
+    snapshot.latest_uploads = LatestUploads(snapshot.sites.names)
     snapshot.min_token_generation = round_number
     snapshot.checkpoint_digests, snapshot.checkpoint_bases = {}, {}
 

@@ -9,8 +9,8 @@ from protoblend.control.state.registry import (
     TOKEN_HASH_SIZE_BYTES,
     Refusal,
     Registry,
-    SiteRecord,
 )
+from protoblend.control.state.sites import SiteRecord
 
 MAX_JOIN_TOKEN_COUNT = 1000
 INVALID_JOIN_TOKEN = Refusal("the join token is invalid or revoked")

@@ -12,11 +12,12 @@ from typing import Annotated
 import msgspec
 
 from protoblend.control.state import commands, joins
+from protoblend.control.state.batches import BatchCommitter
 from protoblend.control.state.key_record import KeyRecord, read_refused_names
 from protoblend.control.state.latest_rounds import LatestRounds
-from protoblend.control.state.latest_uploads import LatestUpload, LatestUploads
+from protoblend.control.state.latest_uploads import LatestUploads
 from protoblend.control.state.outcomes import OutcomeHistory
-from protoblend.control.state.receipts import CREATED, LimitRules, RoundReceipts, UploadOutcome
+from protoblend.control.state.receipts import LimitRules, RoundReceipts, UploadOutcome
 from protoblend.control.state.registry import CONCURRENT_CHANGE, Refusal, Registry
 from protoblend.control.state.revisions import ChangeRevisions
 from protoblend.control.state.spaces import SpaceDefinitions
@@ -106,6 +107,12 @@ class ClusterState(Registry, kw_only=True):
     key_record: KeyRecord = KeyRecord()
     # Level 5: the running digest of the commit record. The log's reader advances it.
     log_digest: bytes = b""
+
+    def __post_init__(self) -> None:
+        """Let the tables, of which only `sites` and `open_round` may be passed, share names."""
+        if self.latest_rounds.names is not (names := self.sites.names):
+            self.latest_rounds, self.latest_uploads = LatestRounds(names), LatestUploads(names)
+            self.open_round = self.open_round.bind_names(names)
 
     @property
     def round(self) -> int:
@@ -207,8 +214,20 @@ class ClusterState(Registry, kw_only=True):
             self.reserved_space_keys,
         )
 
+    def apply_all(self, items: Iterable[commands.Command]) -> list[Outcome]:
+        """Like `apply` for each command. Consecutive batches of receipts share their array work."""
+        outcomes: list[Outcome] = []
+        batches: list[commands.CommitReceipts] = []
+        for command in items:
+            if isinstance(command, commands.CommitReceipts) and self._is_current(command):
+                batches.append(command)
+            else:
+                outcomes += self._commit_batches(batches)
+                outcomes.append(self.apply(command))
+                batches = []
+        return [*outcomes, *self._commit_batches(batches)]
+
     def apply(self, command: commands.Command) -> Outcome:
-        self.latest_rounds.merge_step()
         match command:
             case commands.AdminCommand(base_revision=int(revision)) if (
                 self.feature_level >= commands.FEATURE_LEVEL_0_3_1
@@ -245,7 +264,9 @@ class ClusterState(Registry, kw_only=True):
             case commands.CommitUploads():
                 return self._commit_uploads(command)
             case commands.CommitReceipts():
-                return self._commit_receipts(command)
+                if self._is_current(command):
+                    return self._commit_batches([command])[0]
+                return [UploadOutcome.ROUND_CLOSED] * (len(command.new) + len(command.unchanged))
             case commands.SealRound():
                 return self._seal_round(command)
             case commands.RecordCheckpoint():
@@ -308,7 +329,7 @@ class ClusterState(Registry, kw_only=True):
             version = min(version, _MAX_VERSION_WITHOUT_SKETCHES)
         # Another version may refuse an earlier upload, and a restore drops the open round's.
         if version != self.open_round.record.algorithm_version or round_number != self.round + 1:
-            self.latest_uploads = LatestUploads()
+            self.latest_uploads = LatestUploads(self.sites.names)
         # The `settings_digest` of algorithm version 2 is a hash of every excluded site.
         excluded_sites = self.excluded_sites if version < 3 else ()
         self.is_deadline_confirmed = True
@@ -321,7 +342,8 @@ class ClusterState(Registry, kw_only=True):
                 parameters=self.settings.parameters,
                 excluded_sites=tuple(sorted(excluded_sites)),
                 algorithm_version=version,
-            )
+            ),
+            self.sites.names,
         )
 
     def _commit_uploads(self, command: commands.CommitUploads) -> list[UploadOutcome]:
@@ -336,49 +358,15 @@ class ClusterState(Registry, kw_only=True):
             for upload, generation in itertools.zip_longest(command.uploads, generations)
         ]
 
-    def _commit_receipts(self, command: commands.CommitReceipts) -> list[UploadOutcome]:
-        if command.round != self.round:
-            return [UploadOutcome.ROUND_CLOSED] * (len(command.new) + len(command.unchanged))
-        rules = self._get_limit_rules()
-        outcomes = [self._commit_new(command.round, receipt, rules) for receipt in command.new]
-        return outcomes + self._commit_unchanged(command.unchanged, rules)
+    def _is_current(self, batch: commands.CommitReceipts) -> bool:
+        return batch.round == self.round and batch.epoch == self.membership.epoch
 
-    def _commit_new(
-        self, round_number: int, receipt: commands.NewReceipt, rules: LimitRules
-    ) -> UploadOutcome:
-        site_id, sequence = receipt.site_id, receipt.sequence
-        if not self.is_token_current(site_id, receipt.token_generation):
-            return UploadOutcome.TOKEN_REVOKED
-        site_id = self.latest_uploads.intern_site_id(site_id)
-        upload = commands.UploadReference(site_id, sequence, receipt.digest, receipt.space_key)
-        if (outcome := self.open_round.add_upload(upload, receipt.sketch, 0, rules)) is CREATED:
-            self._record_room_type(site_id, receipt.room_type_bucket)
-            key = round_number, sequence
-            self.latest_uploads.set_upload(
-                LatestUpload(site_id, upload.digest, upload.space_key, receipt.sketch, *key, *key)
-            )
-        return outcome
-
-    def _commit_unchanged(
-        self, receipts: list[commands.UnchangedReceipt], rules: LimitRules
-    ) -> list[UploadOutcome]:
-        """Most of a replay's time is spent here."""
-        round_number, referable_rounds = self.round, self._get_referable_rounds()
-        latest, outcomes = self.latest_uploads, []
-        for receipt in receipts:
-            payload_round = round_number - receipt.payload_age
-            row = latest.find_row(receipt.site_id, payload_round, receipt.payload_sequence)
-            if not self.is_token_current(receipt.site_id, receipt.token_generation):
-                outcome = UploadOutcome.TOKEN_REVOKED
-            elif row is None or payload_round not in referable_rounds:
-                outcome = UploadOutcome.PAYLOAD_REQUIRED
-            else:
-                upload, sketch = latest.create_reference(row, receipt.sequence)
-                outcome = self.open_round.add_upload(upload, sketch, receipt.payload_age, rules)
-                if outcome is CREATED:
-                    latest.set_receipt(row, round_number, receipt.sequence)
-            outcomes.append(outcome)
-        return outcomes
+    def _commit_batches(self, batches: list[commands.CommitReceipts]) -> list[list[UploadOutcome]]:
+        if not batches:
+            return []
+        tables = self.sites, self.latest_uploads, self.open_round
+        committer = BatchCommitter(*tables, self._get_referable_rounds(), self._get_limit_rules())
+        return committer.commit_batches(batches)
 
     def _seal_round(self, command: commands.SealRound) -> Refusal | None:
         closed = self.get_stored_round(command.round)
@@ -406,7 +394,7 @@ class ClusterState(Registry, kw_only=True):
             upload_count=receipts.upload_count,
             max_payload_age=receipts.max_payload_age,
         )
-        self.latest_rounds.add_round(record.round, receipts.site_ids)
+        self.latest_rounds.rows["round"][receipts.get_site_mask()] = record.round
         deleted_ids = (site_id for site_id in record.excluded_sites if site_id not in self.sites)
         self.latest_rounds.remove_sites(deleted_ids)
         self._apply_retention(command.closed_at)

@@ -1,36 +1,35 @@
 """The receipts of one round, while the state machine holds them.
 
-They are columns with one row for each receipt, in the order of their commits. Rows are only
-appended, so a reader that works through them in steps needs no copy.
+They are an array with one row for each receipt. Rows are only appended, so a reader that works
+through them in steps needs no copy. The rows of one site are in the order of their commits.
 """
 
-import array
+import collections
 import enum
 import itertools
-import sys
-from collections.abc import Iterator, KeysView, Set
-from typing import NamedTuple
+from collections.abc import Iterator, Set
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from protoblend.control.state.commands import Digest, Sequence, UploadReference
-from protoblend.protocol.limits import MAX_SPACES_PER_ROUND, MAX_UPLOADS_PER_SITE_AND_ROUND
-from protoblend.protocol.rounds import (
-    DIGEST_SIZE_BYTES,
-    Manifest,
-    PayloadKey,
-    ReceiptColumns,
-    RoundRecord,
-    decode_column,
-    encode_column,
-    select_columns,
-    select_stored_digests,
+from protoblend.control.state.commands import UploadReference
+from protoblend.control.state.tables import (
+    Indexes,
+    Layout,
+    Names,
+    RowBuffer,
+    Rows,
+    SiteRows,
+    split_repeats,
+    split_steps,
 )
+from protoblend.protocol.limits import MAX_SPACES_PER_ROUND, MAX_UPLOADS_PER_SITE_AND_ROUND
+from protoblend.protocol.rounds import Manifest, PayloadKey, ReceiptColumns, RoundRecord
 
-_NO_ROW = -1
-# A call on this many rows holds the GIL for about a millisecond.
-_ROWS_PER_STEP = 8192
+# `site` and `space` are indexes of `Names`.
+RECEIPT = Layout(site="i", space="i", digest="32s", sketch="Q", sequence="q", payload_age="B")
 
 
 class UploadOutcome(enum.Enum):
@@ -69,82 +68,138 @@ class LimitRules(NamedTuple):
 _DEFAULT_RULES = LimitRules()
 
 
+def convert_uploads(names: Names, uploads: list[UploadReference]) -> Rows:
+    """Return the rows of receipts from feature levels 1 and 2."""
+    site, space = names.sites.intern, names.spaces.intern
+    rows = (
+        RECEIPT.pack(site(u.site_id), space(u.space_key), u.digest, 0, u.sequence, 0)
+        for u in uploads
+    )
+    return np.frombuffer(b"".join(rows), RECEIPT.dtype)
+
+
+class _Receipts(RowBuffer):
+    layout = RECEIPT
+
+
+class _Links(RowBuffer):
+    """For each receipt, the row of the same site's previous one, or 0."""
+
+    layout = Layout(previous_row="i")
+
+
+class _Heads(SiteRows, Set[str]):
+    """The sites that have a receipt."""
+
+    # The last three fields are those of the effective receipt, which has the highest sequence.
+    layout = Layout(count="i", last_row="i", row="i", sequence="q", space="i")
+    site_count = 0
+
+    def __contains__(self, site_id: Any) -> bool:
+        return bool(self.read_site(site_id)[0])
+
+    def __iter__(self) -> Iterator[str]:
+        return itertools.compress(self.names.sites.values, (self.rows["count"] > 0).tobytes())
+
+    def __len__(self) -> int:
+        return self.site_count
+
+    @classmethod
+    def _from_iterable(cls, site_ids: Any) -> set[Any]:
+        return set(site_ids)
+
+
 class RoundReceipts:
     """Has the read methods of `Manifest`. Immutable once its round has closed."""
 
-    def __init__(self, record: RoundRecord) -> None:
+    def __init__(
+        self, record: RoundRecord, names: Names | None = None, rows: Rows | None = None
+    ) -> None:
+        """No limit applies to `rows`."""
         self.record = record
-        self._site_ids: list[str] = []
-        self._sequences = array.array("Q")
-        self._digests = bytearray()
-        self._space_keys: list[str] = []
-        self._sketches = array.array("Q")
-        self._payload_ages = bytearray()
-        # The other fields are derived from the columns, and only by `_index_rows`.
-        self._effective_flags = bytearray()
-        # A site's rows form a list that begins with its highest sequence, the effective upload.
-        self._effective_rows: dict[str, int] = {}
-        self._next_rows = array.array("i")
-        # A site occupies one space at a time, so it cannot use up the round's limit.
-        self._site_counts_by_space: dict[str, int] = {}
+        self.names = names or Names()
+        self.upload_count = self.max_payload_age = 0
+        # Their row 0 is no receipt.
+        self._receipts, self._links = _Receipts(), _Links()
+        self._heads = _Heads(self.names)
+        # By space index. A site occupies one space at a time, so it cannot use up the limit.
+        self._site_counts: collections.Counter[int] = collections.Counter()
+        if rows is not None:
+            self._receipts.allocate_rows(len(rows) + 1)
+            for step in split_steps(len(rows)):
+                for positions in split_repeats(rows["site"][step]):
+                    self._append_rows(rows[step].take(positions))
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, RoundReceipts) and self.build_manifest() == other.build_manifest()
 
     @property
-    def upload_count(self) -> int:
-        return len(self._site_ids)
+    def rows(self) -> Rows:
+        """The present receipts, which never change."""
+        return self._receipts.allocate_rows(self.upload_count + 1)[1:]
 
     @property
-    def site_ids(self) -> KeysView[str]:
-        return self._effective_rows.keys()
+    def site_ids(self) -> Set[str]:
+        return self._heads
 
-    @property
-    def max_payload_age(self) -> int:
-        return int(np.frombuffer(bytes(self._payload_ages), np.uint8).max(initial=0))
+    def get_site_mask(self) -> NDArray[np.bool_]:
+        """Return whether each index of `names.sites` has a receipt."""
+        return self._heads.rows["count"].astype(bool)
+
+    def bind_names(self, names: Names) -> "RoundReceipts":
+        """Return the same receipts for a state that has `names`."""
+        if names is self.names:
+            return self
+        rows = self.rows.copy()
+        rows["site"] = names.sites.intern_all(self.names.sites.list_values(rows["site"]))
+        rows["space"] = names.spaces.intern_all(self.names.spaces.list_values(rows["space"]))
+        return RoundReceipts(self.record, names, rows)
 
     def get_site_receipts(self, site_id: str) -> dict[int, bytes]:
         """Return the site's upload digests by sequence."""
-        return {self._sequences[row]: self._get_digest(row) for row in self._list_rows(site_id)}
+        receipts, row = {}, self._heads.read_site(site_id)[1]
+        while row:
+            _, _, digest, _, sequence, _ = self._receipts.read_row(row)
+            receipts[sequence], (row,) = digest, self._links.read_row(row)
+        return receipts
 
     def get_highest_sequence(self, site_id: str) -> int:
-        return self._sequences[self._effective_rows[site_id]]
+        return int(self._heads.read_site(site_id)[3])
 
     def get_payload_key(self, site_id: str, sequence: int | None = None) -> PayloadKey | None:
         """Return where the site's upload with `sequence` is, by default its effective one."""
-        row = self._effective_rows.get(site_id, _NO_ROW)
-        while row != _NO_ROW:
-            if sequence in (None, self._sequences[row]):
-                return self.record.round - self._payload_ages[row], self._get_digest(row)
-            row = self._next_rows[row]
+        row = self._heads.read_site(site_id)[2 if sequence is None else 1]
+        while row:
+            _, _, digest, _, row_sequence, payload_age = self._receipts.read_row(row)
+            if sequence in (None, row_sequence):
+                return self.record.round - payload_age, digest
+            (row,) = self._links.read_row(row)
         return None
 
     def iterate_payload_keys(self) -> Iterator[PayloadKey]:
-        for row in range(self.upload_count):
-            yield self.record.round - self._payload_ages[row], self._get_digest(row)
+        for step in split_steps(self.upload_count):
+            rows = self.rows[step]
+            yield from zip(
+                self._get_payload_rounds(rows).tolist(), rows["digest"].tolist(), strict=True
+            )
 
     def get_effective_columns(self, start: int = 0, stop: int | None = None) -> ReceiptColumns:
         """Return the rows from `start` to `stop` that have their site's highest sequence now."""
-        rows = range(self.upload_count)[start:stop]
-        rows_used = list(itertools.compress(rows, self._effective_flags[start:stop]))
-        return select_columns(
-            self.record.round,
-            rows_used,
-            (self._site_ids, self._digests, self._sketches, self._payload_ages),
+        rows = self.rows[start:stop]
+        rows = rows.compress(self._heads.rows["sequence"][rows["site"]] == rows["sequence"])
+        site_ids = self.names.sites.encode_values(rows["site"])
+        return ReceiptColumns(
+            site_ids, rows["digest"], rows["sketch"], self._get_payload_rounds(rows)
         )
 
-    def list_stored_digests(self) -> list[bytes]:
-        """Return the digests of the payloads in this round's segment. A thread can call this."""
-        return select_stored_digests(self._digests, bytes(self._payload_ages))
+    def list_stored_digests(self, start: int = 0, stop: int | None = None) -> list[bytes]:
+        """Return the digests of those rows' payloads that are in this round's segment.
 
-    def iterate_uploads(self, rows: range) -> Iterator[UploadReference]:
-        for row in rows:
-            yield UploadReference(
-                self._site_ids[row],
-                self._sequences[row],
-                self._get_digest(row),
-                self._space_keys[row],
-            )
+        A thread can call this.
+        """
+        rows = self.rows[start:stop]
+        digests = rows["digest"][rows["payload_age"] == 0]
+        return [digest for step in split_steps(len(digests)) for digest in digests[step].tolist()]
 
     def select_reserved_spaces(self, rules: LimitRules) -> tuple[str, ...]:
         """Return the next round's `reserved_space_keys`. A space in use keeps its reservation."""
@@ -163,101 +218,88 @@ class RoundReceipts:
         rules: LimitRules = _DEFAULT_RULES,
     ) -> UploadOutcome:
         """Return the outcome of a commit of this upload, and change nothing."""
-        if (row := self._effective_rows.get(site_id)) is not None:
-            if sequence <= self._sequences[row] and (
-                key := self.get_payload_key(site_id, sequence)
-            ):
-                return classify_resend(key[1], digest)
-            if self._count_receipts(site_id, rules) >= MAX_UPLOADS_PER_SITE_AND_ROUND:
-                return UploadOutcome.TOO_MANY_UPLOADS
-        if space_key not in self._site_counts_by_space and not self._can_add_space(
-            site_id, space_key, rules
-        ):
-            return UploadOutcome.TOO_MANY_SPACES
-        return UploadOutcome.CREATED
-
-    def add_upload(
-        self,
-        upload: UploadReference,
-        sketch: int = 0,
-        payload_age: int = 0,
-        rules: LimitRules = _DEFAULT_RULES,
-    ) -> UploadOutcome:
-        # Nothing refuses a site's first upload in a known space.
+        count, _, _, highest_sequence, _ = self._heads.read_site(site_id)
         if (
-            upload.site_id in self._effective_rows
-            or upload.space_key not in self._site_counts_by_space
+            count
+            and sequence <= highest_sequence
+            and (key := self.get_payload_key(site_id, sequence))
         ):
-            outcome = self.classify_upload(
-                upload.site_id, upload.sequence, upload.digest, upload.space_key, rules
-            )
-            if outcome is not CREATED:
-                return outcome
-        self._append_row(upload, sketch, payload_age)
+            return classify_resend(key[1], digest)
+        if count and not rules.counts_reordered_uploads:
+            count = len(set(itertools.accumulate(reversed(self.get_site_receipts(site_id)), max)))
+        if count >= MAX_UPLOADS_PER_SITE_AND_ROUND:
+            return UploadOutcome.TOO_MANY_UPLOADS
+        is_in_use = self.names.spaces.indexes.get(space_key) in self._site_counts
+        if not is_in_use and not self._can_add_space(site_id, space_key, rules):
+            return UploadOutcome.TOO_MANY_SPACES
         return CREATED
 
-    def copy_columns(self) -> "StoredReceipts":
-        return StoredReceipts(
-            self.record,
-            site_ids=self._site_ids.copy(),
-            sequences=encode_column(self._sequences),
-            row_digests=bytes(self._digests),
-            row_space_keys=self._space_keys.copy(),
-            sketches=encode_column(self._sketches),
-            payload_ages=bytes(self._payload_ages),
+    def add_upload(
+        self, upload: UploadReference, rules: LimitRules = _DEFAULT_RULES
+    ) -> UploadOutcome:
+        """Add a receipt of feature level 1 or 2."""
+        return self.add_receipts(convert_uploads(self.names, [upload]), rules).get(0, CREATED)
+
+    def is_order_irrelevant(self, sites: Indexes, spaces: Indexes) -> bool:
+        """Return whether no receipt of one of `sites` can change the outcome of another site's.
+
+        Only the limit on spaces connects two sites.
+        """
+        space_count = len(self._site_counts.keys() | spaces.tolist())
+        if space_count <= MAX_SPACES_PER_ROUND or len(sites) == 1:
+            return True
+        previous = self._heads.rows["space"][sites]
+        return (
+            space_count == len(self._site_counts)
+            and not previous[previous != spaces].any()
+            and len(set(zip(sites.tolist(), spaces.tolist(), strict=True)))
+            == len(set(sites.tolist()))
         )
 
-    @classmethod
-    def from_stored(cls, stored: "StoredReceipts") -> "RoundReceipts":
-        """No limit applies to stored receipts. Raises `ValueError`."""
-        receipts = cls(stored.record)
-        receipts._site_ids = stored.site_ids.copy()
-        receipts._sequences = decode_column(stored.sequences)
-        receipts._digests = bytearray(stored.row_digests)
-        receipts._space_keys = stored.row_space_keys.copy()
-        receipts._sketches = decode_column(stored.sketches)
-        receipts._payload_ages = bytearray(stored.payload_ages)
-        receipts._index_rows()
-        for upload in stored.iterate_legacy_uploads():
-            receipts._append_row(upload, 0, 0)
-        return receipts
+    def add_receipts(self, rows: Rows, rules: LimitRules) -> dict[int, UploadOutcome]:
+        """Return the outcomes other than `CREATED`, by position in `rows`.
+
+        The sites must be distinct, and their order irrelevant.
+        """
+        heads, refusals = self._heads.rows.take(rows["site"]), {}
+        # `classify_upload` refuses none of the others.
+        may_be_refused = heads["count"] >= MAX_UPLOADS_PER_SITE_AND_ROUND
+        may_be_refused |= rows["sequence"] <= heads["sequence"]
+        if not self._site_counts.keys() >= set(spaces := rows["space"].tolist()):
+            may_be_refused |= [space not in self._site_counts for space in spaces]
+        for position in may_be_refused.nonzero()[0].tolist():
+            site, space, digest, _, sequence, _ = rows[position].item()
+            site_id, space_key = self.names.sites.values[site], self.names.spaces.values[space]
+            outcome = self.classify_upload(site_id, sequence, digest, space_key, rules)
+            if outcome is not CREATED:
+                refusals[position] = outcome
+        self._append_rows(np.delete(rows, list(refusals)) if refusals else rows)
+        return refusals
 
     def build_manifest(self) -> Manifest:
         """The round must be closed. No step holds the GIL for long, so a thread can call this."""
-        steps = _split_rows(self.upload_count)
-        names = [np.array([site.encode() for site in self._site_ids[step]]) for step in steps]
-        sequences = np.frombuffer(self._sequences, np.int64)
-        order = np.lexsort((sequences, np.concatenate(names or [np.empty(0, "S1")])))
-        digests = np.frombuffer(self._digests, np.uint8).reshape(-1, DIGEST_SIZE_BYTES)
-        sketches, ages = np.asarray(self._sketches, "<u8"), np.asarray(self._payload_ages)
+        rows = self.rows
+        rows = rows.take(
+            np.lexsort((rows["sequence"], self.names.sites.encode_values(rows["site"])))
+        )
+        sequences, sketches, ages = rows["sequence"], rows["sketch"], rows["payload_age"]
         return Manifest(
             record=self.record,
-            site_ids=[self._site_ids[row] for step in steps for row in order[step].tolist()],
-            sequences=[number for step in steps for number in sequences[order[step]].tolist()],
-            digests=b"".join([digests[order[step]].tobytes() for step in steps]),
-            sketches=sketches[order].tobytes() if sketches.any() else msgspec.UNSET,
-            payload_ages=ages[order].tobytes() if ages.any() else msgspec.UNSET,
+            site_ids=self.names.sites.list_values(rows["site"]),
+            sequences=[
+                item for step in split_steps(len(rows)) for item in sequences[step].tolist()
+            ],
+            digests=rows["digest"].copy().tobytes(),
+            sketches=sketches.copy().tobytes() if sketches.any() else msgspec.UNSET,
+            payload_ages=ages.copy().tobytes() if ages.any() else msgspec.UNSET,
         )
 
-    def _get_digest(self, row: int) -> bytes:
-        return bytes(self._digests[row * DIGEST_SIZE_BYTES : (row + 1) * DIGEST_SIZE_BYTES])
-
-    def _list_rows(self, site_id: str) -> list[int]:
-        rows, row = [], self._effective_rows.get(site_id, _NO_ROW)
-        while row != _NO_ROW:
-            rows.append(row)
-            row = self._next_rows[row]
-        return rows
-
-    def _count_receipts(self, site_id: str, rules: LimitRules) -> int:
-        rows = self._list_rows(site_id)
-        if rules.counts_reordered_uploads:
-            return len(rows)
-        return len(set(itertools.accumulate((self._sequences[row] for row in sorted(rows)), max)))
+    def _get_payload_rounds(self, rows: Rows) -> NDArray[np.int64]:
+        return self.record.round - rows["payload_age"].astype(np.int64)
 
     def _can_add_space(self, site_id: str, space_key: str, rules: LimitRules) -> bool:
         """Against an excluded site every space counts, and none is reserved for it."""
-        if len(self._site_counts_by_space) < MAX_SPACES_PER_ROUND:
+        if len(self._site_counts) < MAX_SPACES_PER_ROUND:
             return True
         if site_id in rules.excluded_sites or site_id in rules.withdrawn_sites:
             return False
@@ -268,76 +310,30 @@ class RoundReceipts:
 
     def _count_shared_sites(self, rules: LimitRules) -> dict[str, int]:
         """Return the nonzero counts of sites that are neither excluded nor withdrawn, by space."""
-        excluded_ids = {*(self.site_ids & rules.excluded_sites), *rules.withdrawn_sites}
-        site_counts = self._site_counts_by_space.copy()
-        for site_id in self.site_ids & excluded_ids:
-            site_counts[self._space_keys[self._effective_rows[site_id]]] -= 1
-        return {key: count for key, count in site_counts.items() if count}
+        excluded_ids = {*rules.excluded_sites, *rules.withdrawn_sites}
+        excluded = collections.Counter(self._heads.read_site(key)[4] for key in excluded_ids)
+        counts = self._site_counts - excluded
+        return {self.names.spaces.values[space]: count for space, count in counts.items()}
 
-    def _append_row(self, upload: UploadReference, sketch: int, payload_age: int) -> None:
-        self._site_ids.append(upload.site_id)
-        self._sequences.append(upload.sequence)
-        self._digests += upload.digest
-        self._space_keys.append(upload.space_key)
-        self._sketches.append(sketch)
-        self._payload_ages.append(payload_age)
-        self._index_rows()
-
-    def _index_rows(self) -> None:
-        """Update the derived fields for new rows, whether a commit or a checkpoint brought them."""
-        counts = self._site_counts_by_space
-        for row in range(len(self._next_rows), len(self._site_ids)):
-            site_id = self._site_ids[row]
-            self._space_keys[row] = space_key = sys.intern(self._space_keys[row])
-            first_row = self._effective_rows.get(site_id, _NO_ROW)
-            if first_row != _NO_ROW:
-                self._site_ids[row] = self._site_ids[first_row]
-                if self._sequences[row] < self._sequences[first_row]:
-                    self._effective_flags.append(False)
-                    self._next_rows.append(self._next_rows[first_row])
-                    self._next_rows[first_row] = row
-                    continue
-                self._effective_flags[first_row] = False
-                counts[previous_key := self._space_keys[first_row]] -= 1
-                if not counts[previous_key]:
-                    del counts[previous_key]
-            self._effective_flags.append(True)
-            self._next_rows.append(first_row)
-            self._effective_rows[site_id] = row
-            counts[space_key] = counts.get(space_key, 0) + 1
-
-
-def _split_rows(row_count: int) -> list[slice]:
-    return [slice(start, start + _ROWS_PER_STEP) for start in range(0, row_count, _ROWS_PER_STEP)]
-
-
-class StoredReceipts(msgspec.Struct):
-    """`RoundReceipts` in a checkpoint."""
-
-    record: RoundRecord
-    # Feature level 3: the columns. Sequences and sketches are little-endian u64.
-    site_ids: list[str] = []
-    sequences: bytes = b""
-    row_digests: bytes = b""
-    row_space_keys: list[str] = []
-    sketches: bytes = b""
-    payload_ages: bytes = b""
-    # Feature level 2.
-    uploads: list[UploadReference] = []
-    # Feature level 1.
-    digests: dict[str, dict[Sequence, Digest]] = {}
-    space_keys: dict[str, str] = {}
-
-    def __post_init__(self) -> None:
-        lengths = {len(self.sequences) / 8, len(self.sketches) / 8, len(self.payload_ages)}
-        lengths |= {len(self.site_ids), len(self.row_space_keys)}
-        if len(lengths := lengths | {len(self.row_digests) / DIGEST_SIZE_BYTES}) != 1:
-            raise ValueError(f"the columns of the receipts have lengths {sorted(lengths)}")
-
-    def iterate_legacy_uploads(self) -> Iterator[UploadReference]:
-        """Yield the receipts of feature levels 1 and 2."""
-        for site_id, site_receipts in self.digests.items():
-            space_key = self.space_keys.get(site_id, "")
-            for sequence, digest in site_receipts.items():
-                yield UploadReference(site_id, sequence, digest, space_key)
-        yield from self.uploads
+    def _append_rows(self, rows: Rows) -> None:
+        """The sites of `rows` must be distinct."""
+        start, stop = self.upload_count + 1, self.upload_count + 1 + len(rows)
+        table, sites, numbers = self._heads.rows, rows["site"], np.arange(start, stop)
+        heads = table.take(sites)
+        self._receipts.allocate_rows(stop).put(numbers, rows)
+        self._links.allocate_rows(stop)["previous_row"][start:] = heads["last_row"]
+        is_first = heads["count"] == 0
+        is_effective = is_first | (rows["sequence"] > heads["sequence"])
+        if (is_moved := is_effective & (heads["space"] != rows["space"])).any():
+            self._site_counts.update(rows["space"][is_moved].tolist())
+            if left_spaces := heads["space"][is_moved > is_first].tolist():
+                self._site_counts -= collections.Counter(left_spaces)
+        heads["count"] += 1
+        heads["last_row"] = numbers
+        np.copyto(heads["row"], numbers, where=is_effective)
+        np.copyto(heads["sequence"], rows["sequence"], where=is_effective)
+        np.copyto(heads["space"], rows["space"], where=is_effective)
+        table.put(sites, heads)
+        self._heads.site_count += int(np.count_nonzero(is_first))
+        self.max_payload_age = max([self.max_payload_age, *set(rows["payload_age"].tobytes())])
+        self.upload_count += len(rows)

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from protoblend.control.state import commands
 from protoblend.control.state.commands import AuditRecord, Operator
+from protoblend.control.state.sites import SiteRecord, SiteTable
 from protoblend.protocol.joins import JoinTokenSummary
-from protoblend.protocol.room_types import ALL_ROOM_TYPES, NO_ROOM_TYPE
 from protoblend.protocol.site_settings import (
     MAX_OTHER_TAG_COUNT,
     Cohort,
@@ -50,29 +50,11 @@ CONCURRENT_CHANGE = Refusal(
 )
 
 
-class SiteRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    token_generation: int
-    revoked: bool = False
-    # Level 2. Empty if the token is revoked, or if it dates from level 1 and is not imported yet.
-    verifier: bytes = b""
-    # The site key that the token is derived from.
-    key_index: int = 0
-    cohort_index: int = 0
-    # Level 3: the operators that were shown this token.
-    recipient_set_index: int = 0
-    # Level 5: that of every tagged upload of the site, or `ALL_ROOM_TYPES` if they differ.
-    room_type_bucket: int = NO_ROOM_TYPE
-
-    @property
-    def needs_import(self) -> bool:
-        return not self.verifier and not self.revoked
-
-
 _UNKNOWN_SITE = SiteRecord(0, revoked=True)
 
 
 class Registry(msgspec.Struct, kw_only=True):
-    sites: dict[str, SiteRecord] = {}
+    sites: SiteTable = msgspec.field(default_factory=SiteTable)
     excluded_sites: set[str] = set()
     # Level 2 from here on. The revision rises with each change by an operator.
     revision: int = 0
@@ -163,8 +145,12 @@ class Registry(msgspec.Struct, kw_only=True):
 
     def adopt_registry(self, other: "Registry") -> None:
         """Take over every field of the registry, as a restore does from a later state."""
+        names = self.sites.names
         for name in Registry.__struct_fields__:
             setattr(self, name, getattr(other, name))
+        if other.sites.names is not names:
+            self.sites = SiteTable(names)
+            self.sites.update(other.sites)
 
     def _append_audit_entry(self, entry: AuditRecord) -> None:
         self.revision += 1
@@ -191,12 +177,6 @@ class Registry(msgspec.Struct, kw_only=True):
             case commands.RevokeJoinToken():
                 return {verifier[:TOKEN_HASH_SIZE_BYTES] for verifier in self.join_tokens}
         return {holder.verifier[:TOKEN_HASH_SIZE_BYTES] for holder in holders if holder.verifier}
-
-    def _record_room_type(self, site_id: str, bucket: int) -> None:
-        site = self.sites.get(site_id, _UNKNOWN_SITE)
-        if bucket != NO_ROOM_TYPE and site.room_type_bucket not in (bucket, ALL_ROOM_TYPES):
-            merged = bucket if site.room_type_bucket == NO_ROOM_TYPE else ALL_ROOM_TYPES
-            self.sites[site_id] = replace(site, room_type_bucket=merged)
 
     def refuse_unknown_sites(self, site_ids: list[str]) -> Refusal | None:
         unknown_id = next((site_id for site_id in site_ids if site_id not in self.sites), None)

@@ -18,7 +18,7 @@ from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.control.log.sqlite_log import SqliteLog
 from protoblend.control.membership.disk.identity import Disk, DiskRecord, Progress
 from protoblend.control.state import commands
-from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.sites import SiteRecord
 from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.tokens import create_operator_token
 from protoblend.replication.voters import Membership, Voter

@@ -22,9 +22,9 @@ COMMAND_COUNT = 150
 SMALL_LIMITS = {
     "receipts.MAX_SPACES_PER_ROUND": 2,
     "receipts.MAX_UPLOADS_PER_SITE_AND_ROUND": 3,
-    "latest_rounds._SITES_PER_STEP": 1,
     "registry.MAX_AUDIT_ENTRY_COUNT": 5,
-    "snapshots._ITEMS_PER_CHUNK": 2,
+    "chunks._ITEMS_PER_CHUNK": 2,
+    "tables.ITEMS_PER_STEP": 2,
     "spaces.MAX_DEFINITION_COUNT": 3,
     "spaces.MAX_DEFINITIONS_PER_SITE": 1,
     "machine.MAX_PAYLOAD_AGE_ROUNDS": 2,

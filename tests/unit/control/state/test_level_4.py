@@ -4,7 +4,7 @@ import pytest
 
 from protoblend.aggregation.spaces import _compute_settings_digest
 from protoblend.control.state import commands
-from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.sites import SiteRecord
 from protoblend.protocol.admin import Versions
 from tests.unit.control.state.test_machine import create_address, create_close, create_state
 from tests.unit.control.state.test_registry import ADMIN
@@ -74,7 +74,7 @@ def test_an_admin_that_was_removed_at_level_2_may_know_that_level_s_tokens(has_u
 
     state = create_state()
     state.feature_level = 2
-    state.sites = {"old": SiteRecord(1), "new": SiteRecord(1, key_index=1)}
+    state.sites.update({"old": SiteRecord(1), "new": SiteRecord(1, key_index=1)})
     for name, role in (("ana", "admin"), ("bo", "viewer")):
         change_operators("operators add", f"{name} ({role})", 1)
         change_operators("operators remove", name, 1)

@@ -188,7 +188,7 @@ def test_restore_opens_a_higher_round_and_serves_no_old_blend():
     old.apply(create_close(1))
     restored = create_initial_state(old.settings, old.membership, 1.8e9, old)
     assert restored.round == 1_800_000_000_000
-    assert restored.latest_rounds.merge_all() == {}
+    assert restored.latest_rounds.collect_rounds() == {}
     assert list(restored.closed_rounds) == [1]
 
 
@@ -242,6 +242,6 @@ def test_receipts_match_a_model_despite_repeats_and_checkpoints(log, random):
         assert manifest.get_effective_digests() == effective
         assert {site: receipts.get_payload_key(site)[1] for site in receipts.site_ids} == effective
     assert actual == expected
-    assert state.latest_rounds.merge_all() == {
+    assert state.latest_rounds.collect_rounds() == {
         k[1]: k[0] for k in sorted(expected) if k[0] < open_round
     }

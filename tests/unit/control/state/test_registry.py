@@ -80,7 +80,10 @@ def test_deletion_against_an_upload_in_the_open_round():
     state.apply(create_commit(site_id="s"))
     state.apply(create_close(1))
     assert state.unsealed_rounds[1].record.excluded_sites == ("s",)
-    assert (state.latest_rounds.merge_all(), state.open_round.record.excluded_sites) == ({}, ())
+    assert (state.latest_rounds.collect_rounds(), state.open_round.record.excluded_sites) == (
+        {},
+        (),
+    )
 
 
 def test_tags_survive_a_rotation_and_a_file_without_their_column():
@@ -114,7 +117,7 @@ def test_an_admin_of_level_2_is_assumed_to_know_the_tokens_of_its_site_keys():
     state = create_state()
     state.feature_level = 2
     state.apply(create_operator_change(admin=ADMIN, ana=ADMIN))
-    state.sites = {"old": registry.SiteRecord(1), "new": registry.SiteRecord(1, key_index=1)}
+    state.sites.update({"old": registry.SiteRecord(1), "new": registry.SiteRecord(1, key_index=1)})
     state.apply(commands.RaiseVersions(epoch=0, versions=Versions(3)))
     assert [state.is_token_known_to(site_id, "ana") for site_id in state.sites] == [True, False]
     assert not state.is_token_known_to("old", "bo")

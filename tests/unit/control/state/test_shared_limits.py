@@ -7,7 +7,7 @@ import pytest
 
 from protoblend.control.state import commands
 from protoblend.control.state.receipts import CREATED
-from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.sites import SiteRecord
 from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol.spaces import SpaceDefinition
 from tests.unit.control.state.test_machine import create_close, create_commit, create_state
@@ -38,7 +38,7 @@ def test_new_spaces_do_not_displace_those_of_the_previous_round(feature_level, e
 def test_later_sites_get_two_definitions_from_a_bounded_reserve(feature_level, reserved_count):
     state = create_state()
     state.feature_level = feature_level
-    state.sites = {f"s{index}": SiteRecord(1) for index in range(145)}
+    state.sites.update({f"s{index}": SiteRecord(1) for index in range(145)})
     for site_id, index in itertools.product(state.sites, range(17)):
         definition = SpaceDefinition(f"{site_id}-{index}", "columns", "a")
         state.apply(commands.DefineSpace(site_id=site_id, definition=definition))

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from protoblend.control.state.outcomes import MAX_COHORT_COUNT
-from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.sites import SiteRecord
 from protoblend.protocol.sketches import STRATUM, compute_sketch
 from protoblend.reporting.reliability import rank_unreliable_sites
 from protoblend.reporting.report.builder import build_report
@@ -303,7 +303,9 @@ async def test_revoking_sites_beyond_the_listed_ones_lowers_the_unreliable_count
     await cluster.record_round(node := cluster.start_node(), buses)
     # The report lists only the 20 sites with the highest errors.
     cluster.enroll_sites([])
-    cluster.state.sites |= dict.fromkeys(["bus-0", "bus-1", "bus-29"], SiteRecord(1, revoked=True))
+    cluster.state.sites.update(
+        dict.fromkeys(["bus-0", "bus-1", "bus-29"], SiteRecord(1, revoked=True))
+    )
     cluster.state.change_revisions.record_shared_change()
     for tables in (node.tables, cluster.start_node().tables):
         lists = await load_shortlists(cluster.state, tables)

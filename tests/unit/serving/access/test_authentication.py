@@ -12,7 +12,7 @@ from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.config.node import load_node_bundle
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state import sealing
-from protoblend.control.state.registry import SiteRecord
+from protoblend.control.state.sites import SiteRecord
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.protocol.limits import SITE_REQUEST_BURST, SITE_REQUESTS_PER_SECOND
 from protoblend.protocol.tokens import compute_verifier, create_site_token
