@@ -113,6 +113,10 @@ def _pack_groups(
         sites = panels.group_sites[group]
         for lane in range(LANE_COUNT):
             indices[lane] = rows.starts[sites[lane]]
+            later_site = panels.group_sites[min(group + 1, stop - 1), lane]
+            prefetch_row(base_address + rows.starts[later_site] * stride, rows.values.shape[1])
+            for values in rows.scales, rows.squared_norms, rows.weights:
+                prefetch_row(np.int64(values[later_site].ctypes.data), 2 * ROW_COUNT + LANE_COUNT)
         for label in range(ROW_COUNT):
             for lane in range(LANE_COUNT):
                 panels.weights[group, label, lane] = 0.0

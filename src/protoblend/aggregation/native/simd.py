@@ -198,6 +198,28 @@ def match_bits(typing_context: Any, array: Any, index: Any, bits: Any) -> Any:
 
 
 @define_intrinsic
+def rank_lanes(typing_context: Any, array: Any, index: Any, ranks: Any) -> Any:
+    """Set LANE_COUNT int32 `ranks` from `index` to the count of smaller elements of `array`."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        vector = _load_vector(context, builder, array, arguments[0], arguments[1])
+        values = context.make_array(array)(context, builder, arguments[0])
+        counts = cgutils.alloca_once_value(builder, vector.type(None))
+        with cgutils.for_range(builder, values.nitems) as loop:
+            other = builder.load(builder.gep(values.data, [loop.index]))
+            flags = builder.icmp_signed("<", emit_broadcast(builder, other, LANE_COUNT), vector)
+            builder.store(
+                builder.sub(builder.load(counts), builder.sext(flags, vector.type)), counts
+            )
+        rank_type = ir.VectorType(INT32, LANE_COUNT)
+        data = emit_data_pointer(context, builder, ranks, arguments[2])
+        pointer = emit_element_pointer(builder, data, arguments[1], rank_type)
+        builder.store(builder.trunc(builder.load(counts), rank_type), pointer, align=4)
+
+    return types.void(array, types.int64, ranks), generate
+
+
+@define_intrinsic
 def multiply_rows(typing_context: Any, first: Any, second: Any) -> Any:
     """Return the dot product of two float32 rows, whose length is a multiple of LANE_COUNT."""
 

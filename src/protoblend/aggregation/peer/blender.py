@@ -76,7 +76,8 @@ class PeerBlender:
     def split_tiles(self, tile_size: int) -> list[Integers]:
         sort_keys = self._cells
         if self._space.cells:
-            tile_size *= _CELL_TILE_FACTOR
+            # Sites without classes are compared by one row, and prefer the same peers.
+            tile_size, sort_keys = tile_size * _CELL_TILE_FACTOR, 2 * sort_keys + self._has_classes
         elif len(sort_keys) > tile_size:
             keys = self._space.find_nearest_samples(
                 self._rows, self._reference_indices, self._thread_count
@@ -91,13 +92,10 @@ class PeerBlender:
         is_refused = np.ones(len(sites), np.bool_)
         if (cell := int(self._cells[sites[0]])) != _TAGS_ONLY_CELL:
             panels = self._space.pack_candidates(cell)
-            for start in range(0, len(sites), TILE_SIZE):
-                part = slice(start, start + TILE_SIZE)
-                output = TileBlends._make(values[part] for values in blends)
-                tile = self._blend_sites(sites[part], cell, panels, output)
-                is_refused[part] = self._find_refused(sites[part], tile)
-                for query, wider_tile, index in self._blend_wider(sites[part], cell, panels, tile):
-                    _copy_blend(wider_tile.blends, index, output, query)
+            tile = self._blend_sites(sites, cell, panels, blends)
+            is_refused = self._find_refused(sites, tile)
+            for query, wider_tile, index in self._blend_wider(sites, cell, panels, tile):
+                _copy_blend(wider_tile.blends, index, blends, query)
         for query in np.flatnonzero(is_refused).tolist():
             if self._has_classes[site := int(sites[query])]:
                 blends.support[query] = 0.0
@@ -201,8 +199,8 @@ class PeerBlender:
     ) -> Iterator[tuple[int, Tile, int]]:
         """Like `_blend_occupied`, for `sites` whose blends in `tile` have some occupied classes.
 
-        It applies if most of the peers that set a site's bandwidth hold
-        only class 0 and its cohort has more classes. The fleet scale omits such peers too.
+        It applies if most of the peers that set a site's bandwidth hold only class 0 and its cohort
+        has more classes. The fleet scale omits such peers too.
         """
         fleet, scales = self._space.fleet, self._space.occupied_scales
         if scales is None or not fleet.stages.searches_wider:
@@ -283,7 +281,18 @@ class PeerBlender:
             self._space.room_types,
             self._parameters,
         )
-        keys, limits = self._compare_sites(sites, cell, panels, scales, fleet)
+        compares_curves = self._space.compares_curves and parameters.room_type_penalty > 0
+
+        def compare_part(part: Integers) -> tuple[Integers, Floats]:
+            keys, limits = self._compare_sites(part, cell, panels, scales, fleet)
+            if types and compares_curves:
+                is_other = mark_other_types(self._room_types.indices[part], types.indices[peers])
+                rows = self._rows.select_sites(part)
+                remove_unlike_curves(keys, is_other, rows, peer_rows, weights)
+            return keys, limits
+
+        peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
+        searches = map(compare_part, split_evenly(sites, TILE_SIZE))
         own = self._select_own_rows(sites)
         is_offset_only = self._table.find_offset_only(sites)
         is_inside = np.zeros(len(sites), np.bool_)
@@ -291,8 +300,8 @@ class PeerBlender:
             hardware = self._list_hardware(sites)
             is_inside = ranges.mark_inside(queries.addresses, self._get_types(sites), hardware)
         if types is None:
-            reach = Reach(limits, np.ones(len(sites)), is_inside)
-            return blend_tile(fleet, own, peers, keys, reach, is_offset_only, output)
+            reach = Reach(np.ones(len(sites)), np.ones(len(sites)), is_inside)
+            return blend_tile(fleet, own, peers, searches, reach, is_offset_only, output)
         preferences = rule.compute_preferences(
             queries.weights[:, :CLASS_COUNT],
             self._has_mean[sites],
@@ -300,7 +309,7 @@ class PeerBlender:
             types.is_verified,
             parameters,
         )
-        reach = Reach(limits * preferences.limit_factors, preferences.bandwidth_factors, is_inside)
+        reach = Reach(preferences.limit_factors, preferences.bandwidth_factors, is_inside)
         own_types = SiteTypes._make(values[sites] for values in self._room_types)
         if fleet.stages.checks_other_types:
             # Empty rooms of all types can look alike, so only a mean can refute a site's tag.
@@ -310,27 +319,22 @@ class PeerBlender:
         # Without an occupied class, a site cannot check a blend against its own labels.
         needs_own_type = ~queries.addresses[:, 1:CLASS_COUNT].any(axis=1) & is_strict
         needs_own_type &= types.is_trusted | ~own_types.has_cohort
-        peer_types = types.indices[peers]
-        peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
         limits_others = is_strict and fleet.stages.checks_other_types
         # A local scale applies only within the site's type.
         other_limits = self._compute_limits(sites, fleet) * preferences.limit_factors
-        if is_strict and self._space.compares_curves:
-            is_other = mark_other_types(own_types.indices, peer_types)
-            remove_unlike_curves(keys, is_other, queries, peer_rows, weights)
         rules = TypeRules(
             own_types,
             needs_own_type,
-            other_limits if limits_others else reach.limits,
+            other_limits if limits_others else np.full(len(sites), np.inf),
             preferences,
-            peer_types,
+            types.indices[peers],
             limits_others and types.is_trusted,
             fleet.stages.checks_other_types,
             peer_rows,
             weights,
             np.empty(TYPE_SAMPLE_SIZE, np.int64),
         )
-        tile = blend_tile(fleet, own, peers, keys, reach, is_offset_only, output, rules)
+        tile = blend_tile(fleet, own, peers, searches, reach, is_offset_only, output, rules)
         is_limited = (self._has_mean[sites] & has_limits) | (is_offset_only & is_strict)
         limited_types = np.where(is_limited, own_types.indices, NO_TYPE)
         limit_classes(

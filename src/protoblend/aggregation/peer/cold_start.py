@@ -12,12 +12,15 @@ from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.curves import is_distant_pair, is_faulty_pair
-from protoblend.aggregation.peer.blending.screening import MIN_MEDIAN_COUNT
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.refinement import compute_refined_keys
 from protoblend.aggregation.peer.search.room_types import RoomTypes
-from protoblend.aggregation.peer.search.selection import Selection, list_smallest_keys
+from protoblend.aggregation.peer.search.selection import (
+    MIN_MEDIAN_COUNT,
+    Selection,
+    list_smallest_keys,
+)
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
 from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
@@ -250,5 +253,7 @@ class TagBlender:
         limits = rule.compute_distance_limits(limit_scale, np.zeros(1), fleet.parameters)
         output = allocate_tile(1, self._table.dimension)
         own = own or OwnRows(np.zeros((1, CLASS_COUNT), np.int64), *np.zeros((2, 1, CLASS_COUNT)))
-        reach = Reach(limits, np.ones(1), np.ones(1, np.bool_))
-        return blend_tile(fleet, own, peers, keys, reach, np.array([is_offset_only]), output)
+        reach = Reach(np.ones(1), np.ones(1), np.ones(1, np.bool_))
+        return blend_tile(
+            fleet, own, peers, [(keys, limits)], reach, np.array([is_offset_only]), output
+        )

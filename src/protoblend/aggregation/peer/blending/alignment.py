@@ -30,6 +30,7 @@ from protoblend.aggregation.native.simd import (
     allocate_aligned,
     fill_lanes,
     load_lanes,
+    prefetch_row,
     store_lanes,
     view_row,
 )
@@ -142,6 +143,7 @@ def align_blend(
     for label in range(CLASS_COUNT):
         is_filled = support[label] > 0
         work.target_addresses[label] = np.int64(targets[label].ctypes.data) if is_filled else 0
+        prefetch_row(work.target_addresses[label], targets.shape[1])
         for index in range(
             label * CLASS_COLUMN_COUNT, (label + 1) * CLASS_COLUMN_COUNT, LANE_COUNT
         ):

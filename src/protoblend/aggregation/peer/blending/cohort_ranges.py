@@ -21,8 +21,8 @@ from protoblend.aggregation.arithmetic import (
 )
 from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.native.simd import view_row
-from protoblend.aggregation.peer.blending.screening import MIN_MEDIAN_COUNT
 from protoblend.aggregation.peer.search.local_scales import index_cohorts
+from protoblend.aggregation.peer.search.selection import MIN_MEDIAN_COUNT
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.sites import CLASS_BITS, ROW_COUNT, SiteTable, sample_evenly
 from protoblend.protocol.limits import CLASS_COUNT

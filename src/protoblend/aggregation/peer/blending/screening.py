@@ -23,10 +23,6 @@ from protoblend.aggregation.arithmetic import Floats, Integers, Rows, compute_ro
 from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
 from protoblend.aggregation.native.products import LEVEL_STEP
 from protoblend.aggregation.native.simd import (
-    LANE_COUNT,
-    count_trailing_zeros,
-    match_bits,
-    match_range,
     view_row,
 )
 from protoblend.aggregation.peer.blending.curves import (
@@ -46,15 +42,12 @@ from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
     decode_distance,
-    encode_key,
     insert_key,
 )
-from protoblend.aggregation.peer.search.selection import Selection
+from protoblend.aggregation.peer.search.selection import MIN_MEDIAN_COUNT, Selection
 from protoblend.aggregation.quantization import PeerRows
 from protoblend.protocol.limits import CLASS_COUNT
 
-# The median of this many rows is between two correct ones, whatever the third is.
-MIN_MEDIAN_COUNT = 3
 # The following are ratios of squared distances.
 # MAX_DEVIATION_RATIO grows by up to this factor for fewer samples than the nearest holders have.
 _MAX_NOISE_RATIO = 16.0
@@ -67,28 +60,12 @@ _MAX_UNCHECKED_SLOPE_RATIO = 1024.0
 _STEP_SAMPLE_SIZE = 7
 
 
-class Candidates(NamedTuple):
-    """The sites from which a tile's holders were selected."""
-
-    # `[query, column]`
-    keys: Integers
-    # `[column]`
-    class_masks: NDArray[np.int32]
-    # `[query]`: the distance limits.
-    limits: Floats
-    # `[query]` and `[site]`: see `CohortRanges`.
-    is_inside: NDArray[np.bool_]
-    outside_masks: Integers
-
-
 class _Workspace(NamedTuple):
     # `[site]`: 1 plus the last query for which the site was suspect.
     suspect_marks: NDArray[np.int32]
     # The smallest keys of all selected peers, and of those that have two classes.
     nearest_keys: Integers
     curve_keys: Integers
-    # The nearest holders of one class, including those beyond the cutoff.
-    holder_keys: Integers
     median_row: Rows
     values: Floats
     # `[result of measure_curve, sampled site]`
@@ -105,16 +82,19 @@ def screen_holders(
     records: NDArray[np.void],
     peers: PeerRows,
     own_addresses: Integers,
-    candidates: Candidates,
+    is_inside: NDArray[np.bool_],
+    outside_masks: Integers,
     selection: Selection,
     is_suspect: NDArray[np.bool_],
 ) -> None:
-    """Remove wrong rows from `selection`, and mark suspect holders by `[class, query, rank]`."""
+    """Remove wrong rows from `selection`, and mark suspect holders by `[class, query, rank]`.
+
+    See `CohortRanges` for `is_inside` by query, and `outside_masks` by site.
+    """
     work = _Workspace(
         np.zeros(len(curves.steps), np.int32),
         np.empty(2, np.int64),
         np.empty(_STEP_SAMPLE_SIZE, np.int64),
-        np.empty(MIN_MEDIAN_COUNT, np.int64),
         np.empty(len(curves.feature_weights), np.float32),
         np.empty(max(selection.keys.shape[2], CLASS_COUNT)),
         np.empty((3, _STEP_SAMPLE_SIZE + 1)),
@@ -122,7 +102,9 @@ def screen_holders(
         np.zeros(len(own_addresses), np.int64),
         np.zeros(-(-len(curves.feature_weights) // LEVEL_STEP) * LEVEL_STEP, np.int16),
     )
-    _screen_holders(curves, records, peers, own_addresses, candidates, selection, is_suspect, work)
+    _screen_holders(
+        curves, records, peers, own_addresses, is_inside, outside_masks, selection, is_suspect, work
+    )
 
 
 @compile_kernel
@@ -131,7 +113,8 @@ def _screen_holders(
     records: NDArray[np.void],
     peers: PeerRows,
     own_addresses: Integers,
-    candidates: Candidates,
+    is_inside: NDArray[np.bool_],
+    outside_masks: Integers,
     selection: Selection,
     is_suspect: NDArray[np.bool_],
     work: _Workspace,
@@ -152,8 +135,8 @@ def _screen_holders(
                 work.median_levels,
                 work.values,
             )
-            for key in keys[: len(keys) * candidates.is_inside[query]]:
-                is_clean &= candidates.outside_masks[key & SITE_MASK] == 0
+            for key in keys[: len(keys) * is_inside[query]]:
+                is_clean &= outside_masks[key & SITE_MASK] == 0
             work.clean_masks[query] |= is_clean << label
     for query in range(len(own_addresses)):
         own, mark, typical = own_addresses[query], query + 1, _get_typical_curve(work, query)
@@ -163,17 +146,17 @@ def _screen_holders(
                 continue
             keys = selection.keys[label, query, : selection.counts[label, query]]
             has_median, count = len(keys) >= MIN_MEDIAN_COUNT, 0
-            are_agreed = False
+            are_agreed, median_keys = False, selection.median_keys[label, query]
             if has_median:
                 _measure_excesses(curves, keys, label, spacing, work)
-            elif len(keys) > 0 and _find_holders(candidates, query, label, work.holder_keys):
+            elif len(keys) > 0 and median_keys[-1] < NO_PEER_KEY:
                 # Holders beyond the cutoff are less similar, so a row may differ by one more step.
-                wide_spacing = max(spacing, decode_distance(work.holder_keys[1]))
+                wide_spacing = max(spacing, decode_distance(median_keys[1]))
                 wide_spacing += step / MAX_DEVIATION_RATIO
-                _measure_excesses(curves, work.holder_keys, label, wide_spacing, work)
+                _measure_excesses(curves, median_keys, label, wide_spacing, work)
                 has_median = True
-            elif len(keys) > 0 and work.holder_keys[1] < work.holder_keys[2]:
-                are_agreed = _are_rows_close(curves, work.holder_keys, label, typical)
+            elif len(keys) > 0 and median_keys[1] < NO_PEER_KEY:
+                are_agreed = _are_rows_close(curves, median_keys, label, typical)
             for rank in range(len(keys)):
                 site, is_wrong = keys[rank] & SITE_MASK, False
                 if step > 0:
@@ -190,7 +173,7 @@ def _screen_holders(
                 ):
                     tolerance = _CONFIRMED_TOLERANCE if are_agreed else 1.0
                     is_wrong = is_curve_steep(curves, site, typical, typical.first_label, tolerance)
-                outside_mask = candidates.outside_masks[site] * candidates.is_inside[query]
+                outside_mask = outside_masks[site] * is_inside[query]
                 is_wrong |= outside_mask >> label & 1 != 0
                 if is_steep or is_wrong or outside_mask != 0:
                     work.suspect_marks[site], has_suspect = mark, True
@@ -258,20 +241,6 @@ def _measure_neighborhood(
         CLASS_COUNT - max(span, _find_lower_median(sample[2, :count])),
         spacing,
     )
-
-
-@compile_subroutine
-def _find_holders(candidates: Candidates, query: int, label: int, nearest_keys: Integers) -> bool:
-    """Fill `nearest_keys` with holders within the limit. Return whether there are enough."""
-    keys, stop_key = candidates.keys[query], encode_key(candidates.limits[query], SITE_MASK) + 1
-    nearest_keys[:] = stop_key
-    for start in range(0, len(keys), LANE_COUNT):
-        lanes = match_range(keys, start, -1, nearest_keys[-1])
-        lanes &= match_bits(candidates.class_masks, start, 1 << label)
-        while lanes != 0:
-            insert_key(keys[start + count_trailing_zeros(lanes)], nearest_keys, len(nearest_keys))
-            lanes &= lanes - 1
-    return bool(nearest_keys[-1] < stop_key)
 
 
 @compile_subroutine

@@ -27,7 +27,7 @@ HOLDER_DTYPE = np.dtype(
     ]
 )
 # At least the largest `peer_count`. At dimension 256 the buffer fits in the L2 cache.
-_CAPACITY = 512
+_CAPACITY = 1024
 _PREFETCH_DISTANCE = 2
 
 

@@ -1,5 +1,6 @@
 """From a tile's distance keys to its blends: select, screen, weigh, sum, align, mask, calibrate."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -28,7 +29,6 @@ from protoblend.aggregation.peer.blending.masking import (
     round_support,
 )
 from protoblend.aggregation.peer.blending.screening import (
-    Candidates,
     screen_holders,
 )
 from protoblend.aggregation.peer.blending.targets import (
@@ -51,7 +51,9 @@ from protoblend.aggregation.peer.search.selection import (
     ClassMasks,
     Selection,
     allocate_selection,
+    find_median_holders,
     find_smallest_keys,
+    list_class_masks,
     select_holders,
 )
 from protoblend.aggregation.peer.search.type_limits import (
@@ -90,9 +92,8 @@ class Fleet(NamedTuple):
 class Reach(NamedTuple):
     """`[query]`: the limits of each site's search for peers."""
 
-    # Sites past this distance are no peers.
-    limits: Floats
-    # Multiplies the site's bandwidth.
+    # Multiply the site's distance limit, past which it has no peer, and its bandwidth.
+    limit_factors: Floats
     bandwidth_factors: Floats
     # Whether the site takes no row that is outside the range of its holder's cohort.
     is_inside: NDArray[np.bool_]
@@ -132,46 +133,52 @@ def blend_tile(
     fleet: Fleet,
     own: OwnRows,
     peers: Integers,
-    keys: Integers,
+    searches: Iterable[tuple[Integers, Floats]],
     reach: Reach,
     is_offset_only: NDArray[np.bool_],
     blends: TileBlends,
     rules: TypeRules = NO_TYPE_RULES,
 ) -> Tile:
-    """Write the `blends` of the sites that have the `own` rows, and the `keys` to `peers`."""
+    """Write the `blends` of the sites that have the `own` rows.
+
+    `searches` has the keys to `peers` and the distance limits of consecutive parts of the sites.
+    """
     dimension, list_size = len(fleet.feature_weights), int(fleet.parameters.peer_count)
+    site_count = len(own.addresses)
     tile = Tile(
         blends,
-        allocate_selection(len(keys), keys.shape[1], list_size),
-        np.empty((CLASS_COUNT, len(keys), list_size)),
-        np.empty((len(keys), len(Neighborhood._fields))),
-        np.zeros((CLASS_COUNT, len(keys)), np.bool_),
+        allocate_selection(site_count, len(peers), list_size),
+        np.empty((CLASS_COUNT, site_count, list_size)),
+        np.empty((site_count, len(Neighborhood._fields))),
+        np.zeros((CLASS_COUNT, site_count), np.bool_),
     )
     workspace = _Workspace(
         is_offset_only,
         np.zeros(tile.weights.shape, np.bool_),
         Holders(*np.empty((len(Holders._fields), list_size))),
         allocate_holder_buffer(len(fleet.summaries), dimension, list_size),
-        np.empty((len(keys), CLASS_COUNT), np.int64),
-        np.empty((len(keys), CLASS_COUNT)),
-        allocate_aligned((len(keys), CLASS_COUNT, CLASS_COLUMN_COUNT), np.float32),
+        np.empty((site_count, CLASS_COUNT), np.int64),
+        np.empty((site_count, CLASS_COUNT)),
+        allocate_aligned((site_count, CLASS_COUNT, CLASS_COLUMN_COUNT), np.float32),
         allocate_alignment(),
         allocate_class_rows(dimension),
         allocate_calibration(dimension),
     )
-    masks = ClassMasks(fleet.class_masks, fleet.class_masks[peers])
-    _select_peers(fleet, keys, reach, rules, masks, tile)
+    masks, start = list_class_masks(fleet.class_masks, peers), 0
+    for keys, limits in searches:
+        _select_peers(fleet, keys, limits, start, reach, rules, masks, tile)
+        start += len(keys)
+        # Lets the next search reuse this memory.
+        del keys
     if fleet.stages.screens_holders:
         had_holders = tile.selection.counts > 0
-        candidates = Candidates(
-            keys, masks.by_column, reach.limits, reach.is_inside, fleet.outside_masks
-        )
         screen_holders(
             fleet.curves,
             fleet.holders,
             fleet.peer_rows,
             own.addresses,
-            candidates,
+            reach.is_inside,
+            fleet.outside_masks,
             tile.selection,
             workspace.is_suspect,
         )
@@ -194,28 +201,38 @@ def _find_holder_buckets(site_buckets: Integers, selection: Selection, buckets: 
 
 @compile_kernel
 def _select_peers(
-    fleet: Fleet, keys: Integers, reach: Reach, rules: TypeRules, masks: ClassMasks, tile: Tile
+    fleet: Fleet,
+    part_keys: Integers,
+    limits: Floats,
+    start: int,
+    reach: Reach,
+    rules: TypeRules,
+    masks: ClassMasks,
+    tile: Tile,
 ) -> None:
-    selection, limits = tile.selection, reach.limits
+    """Select the holders of the queries from `start` on, which have `part_keys` and `limits`."""
+    selection = tile.selection
     nearest_keys = selection.sorted_batch[:BANDWIDTH_RANK]
-    for query in range(len(keys)):
+    for query in range(start, start + len(part_keys)):
+        keys, limit = part_keys[query - start], limits[query - start] * reach.limit_factors[query]
         if len(rules.needs_own_type):
-            apply_type_rules(keys[query], query, limits[query], rules)
-        count = find_smallest_keys(keys[query], encode_key(limits[query], SITE_MASK), nearest_keys)
+            apply_type_rules(keys, query, limit, rules)
+        count = find_smallest_keys(keys, encode_key(limit, SITE_MASK), nearest_keys)
         nearest = decode_distance(nearest_keys[0]) if count else 0.0
         bandwidth = decode_distance(nearest_keys[count - 1]) if count else 0.0
         neighborhood = define_neighborhood(
             nearest,
             bandwidth,
             reach.bandwidth_factors[query],
-            limits[query],
+            limit,
             fleet.scale,
             fleet.parameters,
         )
         for field in range(len(neighborhood)):
             tile.neighborhoods[query, field] = neighborhood[field]
         max_key = encode_key(neighborhood.cutoff, SITE_MASK)
-        select_holders(keys[query], max_key, masks, selection, query)
+        select_holders(keys, max_key, masks, selection, query)
+        find_median_holders(keys, encode_key(limit, SITE_MASK), masks, selection, query)
 
 
 @compile_kernel

@@ -22,6 +22,7 @@ from protoblend.aggregation.native.simd import (
     fill_lanes,
     load_lanes,
     match_range,
+    prefetch_row,
     store_lanes,
 )
 from protoblend.aggregation.panels import Panels
@@ -41,6 +42,7 @@ NO_PEER_KEY = 0x7FF << 52
 # The sums of a tile against this many groups stay in the L2 cache.
 _CHUNK_GROUP_COUNT = 16
 _CHUNK_SIZE = _CHUNK_GROUP_COUNT * LANE_COUNT
+_PREFETCH_SIZE_BYTES = 1024
 
 
 class _Workspace(NamedTuple):
@@ -149,6 +151,8 @@ def _compute_keys(
         weights = panels.weights[first_group:stop_group]
         for query in range(len(sites)):
             chunk_keys = keys[query, first_group * LANE_COUNT : stop_group * LANE_COUNT]
+            # The next query's keys are a whole row away, which the CPU does not predict.
+            prefetch_row(np.int64(chunk_keys.ctypes.data) + keys.strides[0], 2 * _CHUNK_SIZE)
             query_labels = labels[query, : label_counts[query]]
             _sum_evidence(weights, reliabilities[query], query_labels, evidence)
             own_site, weighted, own_total = sites[query], sums[query], own_evidence[query]
@@ -201,7 +205,13 @@ def _add_class(
     for first_panel in range(panels.offsets[label, first_group], stop_panel, BLOCK_PANEL_COUNT):
         block = panels.values[first_panel : min(first_panel + BLOCK_PANEL_COUNT, stop_panel)]
         groups = panels.groups[first_panel:]
+        size_bytes = len(block) * block.strides[0]
+        next_address = np.int64(block.ctypes.data) + size_bytes
         for first_row in range(0, row_count, BLOCK_ROW_COUNT):
+            # Each of the first products loads one part of the next block.
+            first_byte = first_row // BLOCK_ROW_COUNT * _PREFETCH_SIZE_BYTES
+            if first_byte < size_bytes:
+                prefetch_row(next_address + first_byte, _PREFETCH_SIZE_BYTES // 4)
             rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
             multiply_block(rows, biases, block, queries.products, panels.rows.quantizer.layout)
             for offset in range(len(block)):

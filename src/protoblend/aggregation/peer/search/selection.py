@@ -10,13 +10,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Integers
-from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
+from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     count_trailing_zeros,
     match_bits,
     match_range,
-    prefetch_line,
+    rank_lanes,
 )
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
@@ -29,16 +29,18 @@ from protoblend.protocol.limits import CLASS_COUNT
 # The pivot is the key of this rank among one key of each group, so a batch has about 96 keys.
 _PIVOT_RANK = 6
 _MAX_BATCH_SIZE = 224
-# The ranking loop is fastest on a multiple of this many keys.
-_PADDING_SIZE = 32
+_WORD_SIZE = 64
+# The median of this many rows is between two correct ones, whatever the third is.
+MIN_MEDIAN_COUNT = 3
 
 
 class ClassMasks(NamedTuple):
     """Bit c of a mask is set if the peer holds class c."""
 
     by_site: NDArray[np.int32]
-    # In the order of the keys.
+    # In the order of the keys, and the union over each group of LANE_COUNT.
     by_column: NDArray[np.int32]
+    by_group: NDArray[np.int32]
 
 
 class Selection(NamedTuple):
@@ -47,18 +49,31 @@ class Selection(NamedTuple):
     # `[label, query, rank]` and `[label, query]`.
     keys: Integers
     counts: Integers
+    # `[label, query, MIN_MEDIAN_COUNT]`: see `find_median_holders`.
+    median_keys: Integers
+    # The first column of each group that holds an unfilled class.
+    columns: Integers
     matches: Integers
     batch: Integers
     sorted_batch: Integers
+    batch_masks: NDArray[np.int32]
+
+
+def list_class_masks(site_masks: NDArray[np.int32], peers: Integers) -> ClassMasks:
+    masks = site_masks[peers]
+    return ClassMasks(site_masks, masks, np.bitwise_or.reduce(masks.reshape(-1, LANE_COUNT), 1))
 
 
 def allocate_selection(query_count: int, peer_count: int, list_size: int) -> Selection:
     return Selection(
         np.empty((CLASS_COUNT, query_count, list_size), np.int64),
         np.empty((CLASS_COUNT, query_count), np.int64),
+        np.empty((CLASS_COUNT, query_count, MIN_MEDIAN_COUNT), np.int64),
+        np.empty(peer_count // LANE_COUNT, np.int64),
         np.empty(peer_count + 1, np.int64),
         np.empty(peer_count + _MAX_BATCH_SIZE, np.int64),
         np.empty(_MAX_BATCH_SIZE, np.int64),
+        np.empty(_MAX_BATCH_SIZE + _WORD_SIZE, np.int32),
     )
 
 
@@ -67,34 +82,106 @@ def select_holders(
     keys: Integers, max_key: int, masks: ClassMasks, selection: Selection, query: int
 ) -> None:
     """Fill `selection` for `query` with each label's smallest `keys` up to `max_key`."""
-    batch, sorted_batch = selection.batch, selection.sorted_batch
-    list_size = selection.keys.shape[2]
+    batch, sorted_batch, columns = selection.batch, selection.sorted_batch, selection.columns
     selection.counts[:, query] = 0
-    unfilled_mask = (1 << CLASS_COUNT) - 1
-    last_key = -1
+    unfilled_mask, last_key = (1 << CLASS_COUNT) - 1, -1
+    for group in range(len(columns)):
+        columns[group] = group * LANE_COUNT
     while unfilled_mask != 0 and last_key < max_key:
-        sorted_batch[:_PIVOT_RANK] = max_key
-        for column in range(0, len(keys), LANE_COUNT):
-            is_eligible = (keys[column] > last_key) & (masks.by_column[column] & unfilled_mask != 0)
-            insert_key(keys[column] if is_eligible else max_key, sorted_batch, _PIVOT_RANK)
-        pivot = sorted_batch[_PIVOT_RANK - 1]
-        batch_size = _collect_keys(keys, last_key, pivot, masks.by_column, unfilled_mask, selection)
+        group_count = 0
+        for column in columns:
+            columns[np.uint64(group_count)] = column
+            group_count += (
+                masks.by_group[np.uint64(column) // np.uint64(LANE_COUNT)] & unfilled_mask != 0
+            )
+        columns = columns[:group_count]
+        pivot = _choose_pivot(
+            keys, last_key, max_key, masks.by_column, unfilled_mask, columns, batch
+        )
+        batch_size = _collect_keys(
+            keys, last_key, pivot, masks.by_column, unfilled_mask, columns, selection
+        )
         while batch_size > _MAX_BATCH_SIZE:
             batch_size, pivot = _shrink_batch(batch, batch_size, sorted_batch)
-        _sort_batch(batch, batch_size, sorted_batch)
-        for index in range(batch_size):
-            batch[index] = masks.by_site[np.uint64(sorted_batch[index] & SITE_MASK)]
-        for label in range(CLASS_COUNT):
-            if unfilled_mask >> label & 1:
-                holders, count = selection.keys[label, query], selection.counts[label, query]
-                for index in range(batch_size):
-                    holders[np.uint64(count)] = sorted_batch[index]
-                    count += batch[index] >> label & 1
-                    if count == list_size:
-                        unfilled_mask -= 1 << label
-                        break
-                selection.counts[label, query] = count
+        _sort_batch(batch, batch_size, selection.batch_masks, sorted_batch)
+        unfilled_mask = _append_holders(batch_size, unfilled_mask, masks.by_site, selection, query)
         last_key = pivot
+
+
+@compile_subroutine
+def find_median_holders(
+    keys: Integers, max_key: int, masks: ClassMasks, selection: Selection, query: int
+) -> None:
+    """Set `median_keys` for each class that has selected holders, but too few for a median.
+
+    They are the smallest `keys` up to `max_key`, padded with NO_PEER_KEY.
+    """
+    for label in range(CLASS_COUNT):
+        if 0 < selection.counts[label, query] < MIN_MEDIAN_COUNT:
+            smallest = selection.median_keys[label, query]
+            smallest[:] = NO_PEER_KEY
+            for start in range(0, len(keys), LANE_COUNT):
+                lanes = match_range(keys, start, -1, max_key)
+                lanes &= match_bits(masks.by_column, start, 1 << label)
+                while lanes != 0:
+                    insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
+                    lanes &= lanes - 1
+
+
+@compile_inline
+def _choose_pivot(
+    keys: Integers,
+    lower: int,
+    upper: int,
+    masks: NDArray[np.int32],
+    bits: int,
+    columns: Integers,
+    sample: Integers,
+) -> int:
+    """Return the key of _PIVOT_RANK among the groups' first keys that `_collect_keys` matches."""
+    count = 0
+    for column in columns:
+        sample[np.uint64(count)] = key = keys[np.uint64(column)]
+        count += (key > lower) & (key <= upper) & (masks[np.uint64(column)] & bits != 0)
+    # Without a branch, each key passes through a sorting network that stays in registers.
+    first = second = third = fourth = fifth = sixth = upper
+    for key in sample[:count]:
+        first, key = min(first, key), max(first, key)
+        second, key = min(second, key), max(second, key)
+        third, key = min(third, key), max(third, key)
+        fourth, key = min(fourth, key), max(fourth, key)
+        fifth, sixth = min(fifth, key), min(sixth, max(fifth, key))
+    return sixth
+
+
+@compile_inline
+def _append_holders(
+    batch_size: int,
+    unfilled_mask: int,
+    site_masks: NDArray[np.int32],
+    selection: Selection,
+    query: int,
+) -> int:
+    """Append the sorted batch to the lists of `unfilled_mask`. Return those that are not full."""
+    batch, masks, list_size = selection.sorted_batch, selection.batch_masks, selection.keys.shape[2]
+    for index in range(batch_size):
+        masks[index] = site_masks[np.uint64(batch[index] & SITE_MASK)]
+    masks[batch_size : batch_size + _WORD_SIZE] = 0
+    labels = unfilled_mask
+    while labels != 0:
+        label = count_trailing_zeros(labels)
+        holders, count = selection.keys[label, query], selection.counts[label, query]
+        for start in range(0, batch_size, _WORD_SIZE):
+            lanes = 0
+            for offset in range(0, _WORD_SIZE, LANE_COUNT):
+                lanes |= match_bits(masks, start + offset, 1 << label) << offset
+            while (lanes != 0) & (count < list_size):
+                holders[np.uint64(count)] = batch[np.uint64(start + count_trailing_zeros(lanes))]
+                lanes, count = lanes & lanes - 1, count + 1
+        selection.counts[label, query] = count
+        unfilled_mask -= (count == list_size) << label
+        labels &= labels - 1
+    return unfilled_mask
 
 
 def list_smallest_keys(keys: Integers, count: int) -> Integers:
@@ -128,6 +215,7 @@ def _collect_keys(
     upper: int,
     masks: NDArray[np.int32],
     bits: int,
+    columns: Integers,
     selection: Selection,
 ) -> int:
     """Fill the batch with the keys in (`lower`, `upper`] whose mask has one of `bits`.
@@ -136,12 +224,9 @@ def _collect_keys(
     """
     # A match is a group's first column, shifted above a bit for each matching lane.
     matches, batch = selection.matches, selection.batch
-    # The next query's keys follow these, and a tile's keys exceed the L2 cache.
-    match_count, next_address = 0, np.int64(keys.ctypes.data) + keys.nbytes
-    for column in range(0, len(keys), LANE_COUNT):
+    match_count = 0
+    for column in columns:
         lanes = match_range(keys, column, lower, upper) & match_bits(masks, column, bits)
-        prefetch_line(next_address + column * keys.itemsize)
-        prefetch_line(next_address + (column + LANE_COUNT // 2) * keys.itemsize)
         matches[np.uint64(match_count)] = column << LANE_COUNT | lanes
         match_count += lanes != 0
     index = 0
@@ -169,12 +254,11 @@ def _shrink_batch(batch: Integers, batch_size: int, smallest: Integers) -> tuple
 
 
 @compile_subroutine
-def _sort_batch(batch: Integers, batch_size: int, output: Integers) -> None:
-    """Keys are unique, so the count of smaller keys is a key's index. Counting vectorizes."""
-    padded_size = (batch_size + _PADDING_SIZE - 1) // _PADDING_SIZE * _PADDING_SIZE
-    batch[batch_size:padded_size] = NO_PEER_KEY
+def _sort_batch(
+    batch: Integers, batch_size: int, ranks: NDArray[np.int32], output: Integers
+) -> None:
+    """Keys are unique, so the count of smaller keys is a key's index."""
+    for start in range(0, batch_size, LANE_COUNT):
+        rank_lanes(batch[:batch_size], start, ranks)
     for index in range(batch_size):
-        rank = 0
-        for other in range(padded_size):
-            rank += batch[other] < batch[index]
-        output[rank] = batch[index]
+        output[np.uint64(ranks[index])] = batch[index]

@@ -96,18 +96,22 @@ def apply_type_rules(keys: Integers, query: int, limit: float, rules: TypeRules)
         match_count += (peer_types[column] == own_type) & (distance <= limit)
     if not has_others or not (deficit > 0 or needs_own_type):
         return
+    is_restricted = needs_own_type and (match_count > 0 or not rules.types.has_cohort[query])
+    has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
+    if is_restricted and not (has_few_peers and rules.types.has_peers[query]):
+        for column in range(len(keys)):
+            keys[column] = (
+                keys[column] if is_type_match(peer_types[column], own_type) else NO_PEER_KEY
+            )
+        return
     if match_count >= MIN_PEER_COUNT:
         factor = preferences.room_type_factors[query]
         for column in range(len(keys)):
             key = keys[column]
             penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
             keys[column] = key if is_type_match(peer_types[column], own_type) else penalized
-    if needs_own_type and (match_count > 0 or not rules.types.has_cohort[query]):
-        has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
-        other_count = (
-            min(match_count, BANDWIDTH_RANK) * has_few_peers * rules.types.has_peers[query]
-        )
-        _restrict_other_types(keys, own_type, peer_types, other_count)
+    if is_restricted:
+        _restrict_other_types(keys, own_type, peer_types, min(match_count, BANDWIDTH_RANK))
     if needs_own_type and rules.compares_curves:
         remove_unlike_types(
             keys, own_type, peer_types, limit, rules.peers, rules.feature_weights, rules.own_keys
