@@ -5,11 +5,12 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
+from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     fill_lanes,
     load_lanes,
+    prefetch_row,
     sum_lanes,
     view_row,
 )
@@ -28,6 +29,22 @@ def compute_lower_median(values: Floats, default: float) -> Floats:
         return np.array(default)
     # Adding zero gives the same sign whichever of 0.0 and -0.0 the sort put in the middle.
     return np.asarray(np.sort(values, axis=0)[(len(values) - 1) // 2] + 0.0)
+
+
+def read_rows(addresses: Integers, dimension: int) -> Floats:
+    """Return a copy of the float32 rows at `addresses`."""
+    rows = np.empty((len(addresses), dimension))
+    _copy_rows(addresses, rows)
+    return rows
+
+
+@compile_kernel
+def _copy_rows(addresses: Integers, rows: Floats) -> None:
+    for position in range(len(addresses)):
+        prefetch_row(addresses[min(position + 2, len(addresses) - 1)], rows.shape[1])
+        source, target = view_row(addresses[position], rows.shape[1]), rows[position]
+        for index in range(len(source)):
+            target[index] = source[index]
 
 
 @compile_subroutine

@@ -80,12 +80,19 @@ def multiply_exactly(left: Floats, right: Floats) -> Floats:
     """
     bit_count = (53 - left.shape[1].bit_length()) // 2
     steps = [
-        math.ldexp(1.0, math.frexp(np.abs(matrix).max(initial=0.0))[1] - bit_count)
+        math.ldexp(
+            1.0, math.frexp(max(matrix.max(initial=0.0), -matrix.min(initial=0.0)))[1] - bit_count
+        )
         for matrix in (left, right)
     ]
     # Adding zero removes the sign of a zero, which depends on the order.
-    product: Floats = np.rint(left / steps[0]) @ np.rint(right / steps[1]) + 0.0
+    product: Floats = _round_quotient(left, steps[0]) @ _round_quotient(right, steps[1]) + 0.0
     return product * (steps[0] * steps[1])
+
+
+def _round_quotient(matrix: Floats, step: float) -> Floats:
+    quotient = matrix / step
+    return np.rint(quotient, out=quotient)
 
 
 def invert_positive_definite(matrix: Floats) -> Floats:

@@ -10,6 +10,7 @@ from protoblend.aggregation.native.products import LEVEL_OFFSETS
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
+    get_address,
     prefetch_row,
     transpose_words,
 )
@@ -108,7 +109,7 @@ def _pack_groups(
     """`indices` and `addresses` are scratch space: each lane's next row in `rows.values`."""
     rows = panels.rows
     level_offset = LEVEL_OFFSETS[rows.quantizer.layout]
-    base_address, stride = np.int64(rows.values.ctypes.data), rows.values.strides[0]
+    base_address, stride = get_address(rows.values), rows.values.strides[0]
     for group in range(start, stop):
         sites = panels.group_sites[group]
         for lane in range(LANE_COUNT):
@@ -116,7 +117,7 @@ def _pack_groups(
             later_site = panels.group_sites[min(group + 1, stop - 1), lane]
             prefetch_row(base_address + rows.starts[later_site] * stride, rows.values.shape[1])
             for values in rows.scales, rows.squared_norms, rows.weights:
-                prefetch_row(np.int64(values[later_site].ctypes.data), 2 * ROW_COUNT + LANE_COUNT)
+                prefetch_row(get_address(values[later_site]), 2 * ROW_COUNT + LANE_COUNT)
         for label in range(ROW_COUNT):
             for lane in range(LANE_COUNT):
                 panels.weights[group, label, lane] = 0.0

@@ -1,6 +1,7 @@
 """The sites of one space as arrays, and the interface that every strategy implements."""
 
 import ctypes
+import functools
 import itertools
 import struct
 from collections.abc import Sequence
@@ -16,7 +17,7 @@ from protoblend.aggregation.versions import Stages
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import ALL_ROOM_TYPES
-from protoblend.protocol.uploads import Upload
+from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 
 TILE_SIZE = 192
 # `support` counts at most this many samples of one prototype.
@@ -32,6 +33,13 @@ BATCH_SIZE = 8192
 # The objects of this many uploads stay in the CPU cache and TLB while each field is read in turn.
 _READ_BLOCK_SIZE = 256
 _SITE_ARRAY_NAMES = ("addresses", "sample_counts", "class_masks", "mean_addresses")
+
+
+class TagColumn(NamedTuple):
+    """The distinct `values` of one tag in order of appearance, and each site's index into them."""
+
+    indices: Integers
+    values: list[str | None]
 
 
 @dataclass(frozen=True)
@@ -53,6 +61,19 @@ class SiteTable:
     # Keeps the memory behind `addresses` alive.
     owner: object
     stages: Stages
+
+    @functools.cached_property
+    def room_type_tags(self) -> TagColumn:
+        return self._index_tag(ROOM_TYPE_TAG)
+
+    @functools.cached_property
+    def hardware_tags(self) -> TagColumn:
+        return self._index_tag(HARDWARE_TAG)
+
+    def _index_tag(self, key: str) -> TagColumn:
+        values = [tags.get(key) for tags in self.tags]
+        indices = {value: index for index, value in enumerate(dict.fromkeys(values))}
+        return TagColumn(np.fromiter(map(indices.__getitem__, values), np.int64), list(indices))
 
     def list_holders(self, label: int) -> Integers:
         """Return the sites whose class `label` other sites may use, ascending."""

@@ -77,12 +77,19 @@ class PreparedSpace:
         )
         has_deviations = stages.describes_round and record.strategy == "peer"
         sample = [ordered[site] for site in sample_sites(table) if has_deviations]
-        get_deviations = start_call(lambda: compute_fleet_deviations(sample), thread_count)
+        # With one thread, they are computed only if a site asks for them.
+        self._get_deviations = functools.cache(
+            start_call(lambda: compute_fleet_deviations(sample), thread_count)
+        )
         self._factory = prepare_space(record.strategy, record.parameters, table, thread_count)
-        self._table, self._indices, self._deviations = table, get_indices(), get_deviations()
-        is_logarithmic = self._deviations and self._deviations.is_logarithmic
-        # Sites repeat the key in their uploads, so it changes only when the sample doubles.
-        self._deviations_key = _hash_fields((*key, is_logarithmic, len(sample).bit_length()))
+        self._table, self._indices, self._sample_size = table, get_indices(), len(sample)
+
+    @functools.cached_property
+    def _deviations_key(self) -> str:
+        """Sites repeat the key in their uploads, so it changes only when the sample doubles."""
+        deviations = self._get_deviations()
+        key = self._name, self._table.dimension, deviations and deviations.is_logarithmic
+        return _hash_fields((*key, self._sample_size.bit_length()))
 
     def create_batch(self, uploads: Mapping[str, Upload], thread_count: int) -> "Batch":
         reference_ids, indices, other_ids, others, table = [], [], [], [], self._table
@@ -116,7 +123,7 @@ class PreparedSpace:
             start = query * CLASS_COUNT * dimension
             stop = start if compact_rows[query] else start + len(classes) * dimension
             has_model = PEERS_ONLY_TAG in tags
-            deviations = self._deviations if has_model and classes else None
+            deviations = self._get_deviations() if has_model and classes else None
             key = self._deviations_key if deviations and is_compact[query] else ""
             if key and tags[COMPACT_TAG] == key and not self._renews_deviations(site_id):
                 deviations = None

@@ -32,6 +32,7 @@ from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
     fill_lanes,
+    get_address,
     load_lanes,
     store_lanes,
     sum_lanes,
@@ -235,7 +236,7 @@ def _list_holders(
             prototype = view_row(addresses[site, label], work.row_sums.shape[1])
             for index in range(len(prototype)):
                 row[index] = prototype[index]
-            work.addresses[column] = np.int64(row.ctypes.data)
+            work.addresses[column] = get_address(row)
             work.inverse_counts[column] = inverse_count
             work.inverse_norms[column] = _invert_norm(
                 panels.scales[panel, lane], panels.squared_norms[panel, lane]

@@ -52,7 +52,7 @@ def map_ranges(
 
 
 def start_call(function: Callable[[], Result], thread_count: int) -> Callable[[], Result]:
-    """Return a function to call once for the result. With several threads, work starts at once."""
+    """Return a function that returns the result. With several threads, work starts at once."""
     if thread_count == 1:
         return function
     executor = ThreadPoolExecutor(1, "aggregation")

@@ -17,7 +17,7 @@ from numba.core import cgutils
 from numba.np.arrayobj import populate_array
 from numpy.typing import DTypeLike, NDArray
 
-from protoblend.aggregation.native.jit import compile_subroutine, define_intrinsic
+from protoblend.aggregation.native.jit import compile_inline, compile_subroutine, define_intrinsic
 
 LANE_COUNT = 16
 _CACHE_LINE_SIZE_BYTES = 64
@@ -28,7 +28,7 @@ _LANES_IR = ir.VectorType(ir.DoubleType(), LANE_COUNT)
 
 
 class _LanesType(types.Type):  # type: ignore[misc]
-    """LANE_COUNT float64 values. `+`, `-` and `*` work lane by lane, also with a scalar."""
+    """LANE_COUNT float64 values. `+`, `-`, `*` and `/` work lane by lane, also with a scalar."""
 
 
 _LANES = _LanesType("Lanes")
@@ -97,6 +97,11 @@ def view_row(typing_context: Any, address: Any, length: Any) -> Any:
     return row_type(types.int64, types.int64), generate
 
 
+@compile_inline
+def get_address(array: NDArray[Any]) -> int:
+    return int(np.int64(array.ctypes.data))
+
+
 @define_intrinsic
 def prefetch_line(typing_context: Any, address: Any) -> Any:
     """Start loading the cache line at `address` into the L2 cache. Any address is allowed."""
@@ -151,6 +156,41 @@ def store_lanes(typing_context: Any, array: Any, index: Any, lanes: Any) -> Any:
         builder.store(builder.fptrunc(arguments[2], vector_type), pointer, align=4)
 
     return types.void(array, types.int64, _LANES), generate
+
+
+@define_intrinsic
+def store_keys(
+    typing_context: Any, keys: Any, index: Any, values: Any, weights: Any, labels: Any, rule: Any
+) -> Any:
+    """Write LANE_COUNT int64 `keys` from `index`: each of `values`, with a label in its low bits.
+
+    `rule` has the mask of those bits, a label to omit, the key for that label or a weight of 0, and
+    a bound. A negative value counts as 0. Returns a bit for each key below the bound.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        mask, omitted_label, default, bound = (
+            emit_broadcast(builder, value, LANE_COUNT)
+            for value in cgutils.unpack_tuple(builder, arguments[5])
+        )
+        is_positive, has_weight = (
+            builder.fcmp_ordered(">", v, _LANES_IR(None)) for v in arguments[2:4]
+        )
+        bits = builder.select(
+            is_positive, builder.bitcast(arguments[2], mask.type), mask.type(None)
+        )
+        low_bits = _load_vector(context, builder, labels, arguments[4], arguments[1])
+        is_kept = builder.and_(has_weight, builder.icmp_signed("!=", low_bits, omitted_label))
+        vector = builder.select(
+            is_kept, builder.or_(builder.and_(bits, builder.not_(mask)), low_bits), default
+        )
+        data = emit_data_pointer(context, builder, keys, arguments[0])
+        builder.store(vector, emit_element_pointer(builder, data, arguments[1], mask.type), align=4)
+        return builder.zext(builder.bitcast(builder.icmp_signed("<", vector, bound), INT16), INT64)
+
+    return types.int64(
+        keys, types.int64, _LANES, _LANES, labels, types.UniTuple(types.int64, 4)
+    ), generate
 
 
 @define_intrinsic
@@ -312,3 +352,4 @@ def _register_operator(function: Callable[[Any, Any], Any], instruction: str) ->
 _register_operator(operator.add, "fadd")
 _register_operator(operator.sub, "fsub")
 _register_operator(operator.mul, "fmul")
+_register_operator(operator.truediv, "fdiv")

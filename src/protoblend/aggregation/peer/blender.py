@@ -156,10 +156,7 @@ class PeerBlender:
         return self._room_types.indices[sites] if has_types else np.full(len(sites), NO_TYPE)
 
     def _find_cohorts(self, sites: Integers, scales: LocalScales) -> Integers:
-        return scales.find_cohorts(self._get_types(sites), self._list_hardware(sites))
-
-    def _list_hardware(self, sites: Integers) -> list[str | None]:
-        return [self._table.tags[site].get(HARDWARE_TAG) for site in sites.tolist()]
+        return scales.cohorts.find_indices(self._table, sites, self._get_types(sites))
 
     def _compute_limits(self, sites: Integers, fleet: Fleet) -> Floats:
         noise = self._relative_noise[sites]
@@ -297,8 +294,9 @@ class PeerBlender:
         is_offset_only = self._table.find_offset_only(sites)
         is_inside = np.zeros(len(sites), np.bool_)
         if ranges := self._space.cohort_ranges:
-            hardware = self._list_hardware(sites)
-            is_inside = ranges.mark_inside(queries.addresses, self._get_types(sites), hardware)
+            is_inside = ranges.mark_inside(
+                self._table, sites, queries.addresses, self._get_types(sites)
+            )
         if types is None:
             reach = Reach(np.ones(len(sites)), np.ones(len(sites)), is_inside)
             return blend_tile(fleet, own, peers, searches, reach, is_offset_only, output)

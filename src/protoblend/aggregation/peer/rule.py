@@ -187,7 +187,7 @@ def _compute_deficits(reliabilities: Floats, sufficient_evidence: float) -> Floa
     return deficits
 
 
-@compile_subroutine
+@compile_inline
 def pool_distance(
     weighted_sum: float, evidence: float, own_evidence: float, parameters: PeerParameters
 ) -> float:

@@ -24,7 +24,7 @@ from protoblend.aggregation.peer.blending.tiles import Fleet
 from protoblend.aggregation.peer.cold_start import TagBlender
 from protoblend.aggregation.peer.search.cells import Cells, CentroidSearch
 from protoblend.aggregation.peer.search.distances import SITE_MASK
-from protoblend.aggregation.peer.search.local_scales import LocalScales, ScaleSites, index_cohorts
+from protoblend.aggregation.peer.search.local_scales import LocalScales, ScaleSites
 from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.peer.search.space_statistics import (
@@ -37,7 +37,6 @@ from protoblend.aggregation.quantization import PeerRows, SiteRows
 from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts, invert_shared_counts
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import compute_room_type_bucket
-from protoblend.protocol.uploads import ROOM_TYPE_TAG
 
 
 class PeerSpace:
@@ -48,7 +47,8 @@ class PeerSpace:
     ) -> None:
         self._table, stages = table, table.stages
         has_types = table.mean_addresses.any() or (
-            stages.checks_other_types and any(ROOM_TYPE_TAG in tags for tags in table.tags)
+            stages.checks_other_types
+            and any(name is not None for name in table.room_type_tags.values)
         )
         get_room_types = start_call(
             lambda: RoomTypes(table, thread_count) if has_types else None, thread_count
@@ -85,7 +85,6 @@ class PeerSpace:
             site_types,
             noise,
             self.fleet.curves.slopes,
-            *index_cohorts(table, site_types, signatures.peers),
             self.fleet.curves.feature_weights,
         )
         # None if no row is outside its range.
@@ -100,18 +99,13 @@ class PeerSpace:
                 stricter = self.fleet.parameters._replace(min_cold_start_peers=count)
                 self.fleet = self.fleet._replace(parameters=stricter)
             self.cohort_ranges = ranges if ranges.outside_masks.any() else None
-        self.local_scales = LocalScales(signatures, scale_sites, parameters)
+        self.local_scales = LocalScales(table, signatures, scale_sites, parameters)
         # For a second search without the peers that hold only class 0. None if it cannot differ.
         self.occupied_scales: LocalScales | None = None
-        holders = signatures.peers[table.class_masks[signatures.peers] & rule.OCCUPIED_MASK != 0]
-        if stages.searches_occupied and 0 < len(holders) < len(signatures.peers):
-            # A site that the search omits cannot confirm that two holders are one cohort.
-            cohorts, sizes, indices = index_cohorts(table, site_types, holders)
-            scale_sites = scale_sites._replace(
-                cohorts=cohorts, cohort_sizes=sizes, cohort_indices=indices
-            )
+        holder_count = np.count_nonzero(table.class_masks & rule.OCCUPIED_MASK)
+        if stages.searches_occupied and 0 < holder_count < len(signatures.peers):
             self.occupied_scales = LocalScales(
-                signatures, scale_sites, parameters, rule.OCCUPIED_MASK
+                table, signatures, scale_sites, parameters, rule.OCCUPIED_MASK
             )
         self.tag_blender = TagBlender(table, signatures, statistics.peer_rows, self.fleet, types)
 
@@ -169,6 +163,7 @@ def _describe_fleet(
     map_ranges(fill_range, site_count, BATCH_SIZE, thread_count)
     # The scale of two peers is their distance, which would admit a faulty one.
     has_scale = not table.stages.screens_holders or not is_faulty_pair(curves, statistics.sample)
+    name_indices, names = table.room_type_tags
     return Fleet(
         table.stages,
         rule.widen_cutoff(parameters, statistics.fleet_scale, statistics.typical_distance),
@@ -181,9 +176,7 @@ def _describe_fleet(
         curves,
         np.zeros(site_count, np.int64),
         np.full(site_count, np.inf),
-        np.array(
-            [compute_room_type_bucket(tags.get(ROOM_TYPE_TAG)) for tags in table.tags], np.int64
-        ),
+        np.array(list(map(compute_room_type_bucket, names)), np.int64)[name_indices],
     )
 
 

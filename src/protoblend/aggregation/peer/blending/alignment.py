@@ -29,6 +29,7 @@ from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
     fill_lanes,
+    get_address,
     load_lanes,
     prefetch_row,
     store_lanes,
@@ -142,7 +143,7 @@ def align_blend(
     """Solve `(I + couplings) @ blend = targets` for the classes that have `support`."""
     for label in range(CLASS_COUNT):
         is_filled = support[label] > 0
-        work.target_addresses[label] = np.int64(targets[label].ctypes.data) if is_filled else 0
+        work.target_addresses[label] = get_address(targets[label]) if is_filled else 0
         prefetch_row(work.target_addresses[label], targets.shape[1])
         for index in range(
             label * CLASS_COLUMN_COUNT, (label + 1) * CLASS_COLUMN_COUNT, LANE_COUNT

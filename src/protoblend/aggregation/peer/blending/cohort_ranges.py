@@ -15,13 +15,12 @@ from numpy.typing import NDArray
 from protoblend.aggregation.arithmetic import (
     Floats,
     Integers,
-    Rows,
     compute_lower_median,
     compute_row_distance,
+    read_rows,
 )
 from protoblend.aggregation.native.jit import compile_kernel
-from protoblend.aggregation.native.simd import view_row
-from protoblend.aggregation.peer.search.local_scales import index_cohorts
+from protoblend.aggregation.peer.search.cohorts import Cohorts
 from protoblend.aggregation.peer.search.selection import MIN_MEDIAN_COUNT
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.sites import CLASS_BITS, ROW_COUNT, SiteTable, sample_evenly
@@ -36,8 +35,6 @@ _INSIDE_SHARE = 0.25
 _SAMPLE_SIZE = 31
 # Two rows agree if their squared distance is within this share of that from the empty room.
 _AGREEMENT_SHARE = 0.25
-# Replaces NO_TYPE in the key of a cohort.
-_UNTYPED = NO_TYPE - 1
 # `[row, occupied class]`: the count of the row over that of the class. Row 0 counts as one person.
 _COUNT_RATIOS = np.maximum(np.arange(ROW_COUNT), 1.0)[:, None] / np.arange(1, CLASS_COUNT)
 # Predicts a row's squared distance from that of a class. Upwards it grows as on a straight curve,
@@ -51,18 +48,16 @@ class CohortRanges:
 
     def __init__(self, table: SiteTable, types: Integers, feature_weights: Floats) -> None:
         self._feature_weights = feature_weights
-        types, peers = _replace_no_type(types), np.flatnonzero(table.class_masks)
-        cohorts, _, self._indices = index_cohorts(table, types, peers)
-        # Indices 0 and -1, and cohorts with too few sites, have no limits.
-        cohort_count = int(cohorts.max(initial=0)) + 2
-        self._centers = np.zeros((cohort_count, table.dimension), np.float32)
-        self._limits = np.full((cohort_count, ROW_COUNT), np.inf)
+        self._cohorts = Cohorts(table, types, np.flatnonzero(table.class_masks))
+        # Cohorts with too few sites have no limits.
+        self._centers = np.zeros((self._cohorts.array_size, table.dimension), np.float32)
+        self._limits = np.full((self._cohorts.array_size, ROW_COUNT), np.inf)
+        cohorts = self._cohorts.indices
         sites = np.argsort(cohorts, kind="stable")
         for members in np.split(sites, np.flatnonzero(np.diff(cohorts[sites])) + 1):
             if len(members) >= MIN_MEDIAN_COUNT and (cohort := int(cohorts[members[0]])):
                 self._measure_range(cohort, table.addresses[members])
         distances = self._measure_distances(table.addresses, cohorts)
-        # `[site]`: bit c is set if the site's class c is outside its cohort's range.
         limits, is_held = self._limits[cohorts, :CLASS_COUNT], table.addresses != 0
         is_outside = distances > limits
         # A class without a limit is outside if all of its holder's other classes are.
@@ -72,8 +67,9 @@ class CohortRanges:
         lowest = np.take_along_axis(distances, is_held.argmax(axis=1)[:, None], axis=1)
         bounds = _MAX_DISTANCE_RATIO * lowest + self._limits.min(axis=1)[cohorts, None]
         is_outside |= (limits == np.inf) & (distances > bounds)
+        # `[site]`: bit c is set if the site's class c is outside its cohort's range.
         self.outside_masks: Integers = is_outside @ CLASS_BITS
-        untyped = np.flatnonzero((self.outside_masks != 0) & (types == _UNTYPED))
+        untyped = np.flatnonzero((self.outside_masks != 0) & (types == NO_TYPE))
         for cohort in np.unique(cohorts[untyped]).tolist():
             sites = untyped[cohorts[untyped] == cohort]
             rows = table.addresses[sites] * is_outside[sites]
@@ -88,14 +84,13 @@ class CohortRanges:
         )
 
     def mark_inside(
-        self, addresses: Integers, types: Integers, hardware: list[str | None]
+        self, table: SiteTable, sites: Integers, addresses: Integers, types: Integers
     ) -> NDArray[np.bool_]:
-        """Mark the sites whose `[site, row]` `addresses` are well inside their cohorts' ranges.
+        """Mark the `sites` whose `[site, row]` `addresses` are well inside their cohorts' ranges.
 
         Any other site may belong to a distant group with the same tags, and keeps its peers there.
         """
-        pairs = zip(_replace_no_type(types).tolist(), hardware, strict=True)
-        cohorts = np.array([self._indices.get(pair, -1) for pair in pairs], np.int64)
+        cohorts = self._cohorts.find_indices(table, sites, types)
         limits = _INSIDE_SHARE * self._limits[cohorts]
         is_inside = (self._measure_distances(addresses, cohorts) <= limits).all(axis=1)
         return np.asarray(is_inside & (limits[:, -1] < np.inf))
@@ -112,9 +107,8 @@ class CohortRanges:
         addresses = np.pad(addresses[:, origin:], [(0, 0), (0, origin)])
         if not len(holders := sample_evenly(addresses[addresses[:, 1:].any(axis=1)], _SAMPLE_SIZE)):
             return
-        rows = np.empty((len(empty_rooms), len(self._feature_weights)), np.float32)
-        _copy_rows(empty_rooms, rows)
-        self._centers[cohort] = compute_lower_median(rows.astype(np.float64), 0.0)
+        rows = read_rows(empty_rooms.ravel(), len(self._feature_weights))
+        self._centers[cohort] = compute_lower_median(rows, 0.0)
         spread, distances = (
             self._measure_distances(sample, np.full(len(sample), cohort))
             for sample in (empty_rooms, holders)
@@ -139,10 +133,6 @@ class CohortRanges:
         return distances
 
 
-def _replace_no_type(types: Integers) -> Integers:
-    return np.where(types == NO_TYPE, _UNTYPED, types)
-
-
 @compile_kernel
 def _confirm_sites(
     addresses: Integers, distances: Floats, feature_weights: Floats, is_confirmed: NDArray[np.bool_]
@@ -155,14 +145,6 @@ def _confirm_sites(
                 if row != 0 and other_row != 0:
                     distance = compute_row_distance(row, other_row, feature_weights)
                     is_confirmed[site] |= distance <= _AGREEMENT_SHARE * distances[site, label]
-
-
-@compile_kernel
-def _copy_rows(addresses: Integers, rows: Rows) -> None:
-    for index in range(len(rows)):
-        row = view_row(addresses[index, 0], rows.shape[1])
-        for feature in range(len(row)):
-            rows[index, feature] = row[feature]
 
 
 @compile_kernel

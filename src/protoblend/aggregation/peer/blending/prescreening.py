@@ -1,90 +1,99 @@
 """Proves from the quantized rows that the screening of a class would change nothing.
 
 The levels are a quarter of the bytes of a row, and their rounding error has a bound. So they bound
-each holder's deviation from the median. Only a class without such a proof is screened exactly.
+each holder's distance from a *pivot*, which is the median of an earlier site's nearest three
+holders. If that proves nothing, the site's own median becomes the pivot. Only a class without a
+proof is screened exactly, so the blend is the same either way. See journal/kernel-speed.md.
 """
 
-from typing import TypeVar
+import math
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
-from protoblend.aggregation.native.products import INT16_LAYOUT, multiply_levels
-from protoblend.aggregation.native.simd import prefetch_row
+from protoblend.aggregation.native.products import INT16_LAYOUT, LEVEL_STEP, multiply_levels
+from protoblend.aggregation.native.simd import get_address, prefetch_row
 from protoblend.aggregation.peer.blending.curves import TypicalCurve, compute_safe_curve
 from protoblend.aggregation.peer.search.distances import SITE_MASK
 from protoblend.aggregation.quantization import PeerRows
 
-Levels = NDArray[np.int16]
 Real = TypeVar("Real", float, np.float32)
 
 # The limit of a row's squared deviation from the median, over the typical one plus the distance
 # between near sites.
 MAX_DEVIATION_RATIO = 16.0
-# For any a and b, (a + b)^2 <= (1 + s) a^2 + (1 + 1 / s) b^2, and likewise below with -s.
-_SLACK = 0.25
 # Covers the rounding of floating-point operations.
-_ERROR_MARGIN = 1.1
+_ERROR_MARGIN = 1.05
+_MIN_SCALE = 1e-150
+# `distance` is an upper bound of the distance from the pivot of `version`, and is not squared.
+_BOUND_DTYPE = np.dtype([("version", "i8"), ("distance", "f8"), ("slope", "f8"), ("step", "f8")])
+_PIVOT_DTYPE = np.dtype(
+    [("version", "i8"), ("label", "i8"), ("scale", "f8"), ("squared_norm", "f8")]
+)
 
 
-@compile_subroutine
+class Pivot(NamedTuple):
+    # One record of _PIVOT_DTYPE.
+    state: NDArray[np.void]
+    levels: NDArray[np.int16]
+    # `[site]` of _BOUND_DTYPE.
+    bounds: NDArray[np.void]
+    missing_sites: Integers
+
+
+def allocate_pivot(site_count: int, dimension: int, list_size: int) -> Pivot:
+    return Pivot(
+        np.array([(0, -1, 0.0, 0.0)], _PIVOT_DTYPE),
+        np.zeros(-(-dimension // LEVEL_STEP) * LEVEL_STEP, np.int16),
+        np.zeros(site_count, _BOUND_DTYPE),
+        np.empty(list_size, np.int64),
+    )
+
+
+@compile_inline
 def is_class_clean(
-    records: NDArray[np.void],
+    holders: NDArray[np.void],
     peers: PeerRows,
+    label: int,
     keys: Integers,
     typical: TypicalCurve,
-    median: Levels,
-    deviations: Floats,
+    pivot: Pivot,
 ) -> bool:
-    """Return True only if no holder of `keys` is steep or far from the median of the first three.
-
-    `records` are those of the class. `median` and `deviations` are scratch space.
-    """
-    values, is_wide = peers.values, peers.quantizer.layout == INT16_LAYOUT
-    dimension = len(peers.quantizer.feature_weights)
-    first, second, third = (
-        records[keys[0] & SITE_MASK],
-        records[keys[1] & SITE_MASK],
-        records[keys[2] & SITE_MASK],
-    )
-    median_scale = max(first["scale"], second["scale"], third["scale"], 1e-150)
-    rows = values[first["index"]], values[second["index"]], values[third["index"]]
-    factors = (
-        first["scale"] / median_scale,
-        second["scale"] / median_scale,
-        third["scale"] / median_scale,
-    )
-    base_address, stride = np.int64(values.ctypes.data), values.strides[0]
-    for key in keys:
-        prefetch_row(base_address + records[key & SITE_MASK]["index"] * stride, values.shape[1])
-    if is_wide:
-        wide_rows = rows[0].view(np.int16), rows[1].view(np.int16), rows[2].view(np.int16)
-        _round_median(wide_rows, factors, median[:dimension])
-    else:
-        byte_rows = rows[0].view(np.int8), rows[1].view(np.int8), rows[2].view(np.int8)
-        _round_median(byte_rows, factors, median[:dimension])
-    median_norm = multiply_levels(median, np.int64(median.ctypes.data), True) * median_scale**2
-    max_deviation = max_scale = max_slope = max_step = 0.0
-    for rank in range(len(keys)):
-        record = records[np.uint64(keys[rank] & SITE_MASK)]
-        product = multiply_levels(median, base_address + record["index"] * stride, is_wide)
-        deviation = record["squared_norm"] - 2 * median_scale * record["scale"] * product
-        deviations[rank] = deviation = deviation + median_norm
-        max_deviation, max_scale = max(max_deviation, deviation), max(max_scale, record["scale"])
-        max_slope, max_step = max(max_slope, record["slope"]), max(max_step, record["step"])
+    """Return True only if no holder of `keys` is steep or far from the first three's median."""
     safe_slope, safe_step = compute_safe_curve(typical)
-    if max_slope > safe_slope or max_step > safe_step:
-        return False
-    # Each coordinate of a row is within half a step, and of the median within two halves.
-    error = _ERROR_MARGIN * dimension * (0.5 * max_scale + median_scale) ** 2
-    upper_bound = (1 + _SLACK) * max_deviation + (1 + 1 / _SLACK) * error
-    # The lower median of the deviations must be at least this large.
-    required = upper_bound / MAX_DEVIATION_RATIO - typical.spacing
-    smaller_count = 0
-    for deviation in deviations[: len(keys) if required > 0 else 0]:
-        smaller_count += (1 - _SLACK) * deviation + (1 - 1 / _SLACK) * error < required
+    state, bounds = pivot.state[0], pivot.bounds
+    for is_own_pivot in range(0 if state["label"] == label else 1, 2):
+        if is_own_pivot:
+            _set_pivot(holders[label], peers, keys, pivot)
+            state["label"] = label
+        missing_count = 0
+        for key in keys:
+            pivot.missing_sites[np.uint64(missing_count)] = site = key & SITE_MASK
+            missing_count += bounds[np.uint64(site)]["version"] != state["version"]
+        if missing_count:
+            _bound_distances(holders[label], peers, pivot.missing_sites[:missing_count], pivot)
+        max_distance = max_slope = max_step = offset = 0.0
+        for key in keys:
+            bound = bounds[np.uint64(key & SITE_MASK)]
+            max_distance = max(max_distance, bound["distance"])
+            max_slope, max_step = max(max_slope, bound["slope"]), max(max_step, bound["step"])
+        if max_slope > safe_slope or max_step > safe_step:
+            return False
+        # In each coordinate, two of three rows are at least as far from the pivot as their median.
+        for key in keys[: 0 if is_own_pivot else 3]:
+            offset += 0.5 * bounds[key & SITE_MASK]["distance"] ** 2
+        max_deviation = (max_distance + math.sqrt(offset)) ** 2
+        # The class is clean if the lower median of the deviations is at least this large.
+        min_median = max_deviation / MAX_DEVIATION_RATIO - typical.spacing
+        if min_median <= 0:
+            return True
+    smaller_count, dimension = 0, len(peers.quantizer.feature_weights)
+    for key in keys:
+        error = _bound_error(holders[label, key & SITE_MASK]["scale"], state["scale"], dimension)
+        smaller_count += bounds[key & SITE_MASK]["distance"] - 2 * error < math.sqrt(min_median)
     return 2 * smaller_count < len(keys)
 
 
@@ -95,15 +104,65 @@ def select_median(first: Real, second: Real, third: Real) -> Real:
     return lower if lower > upper else upper
 
 
+@compile_subroutine
+def _bound_error(scale: float, pivot_scale: float, dimension: int) -> float:
+    """Each coordinate of a row is within half a step, and of a median within two halves."""
+    return _ERROR_MARGIN * math.sqrt(dimension) * (0.5 * scale + pivot_scale)
+
+
+@compile_subroutine
+def _bound_distances(
+    records: NDArray[np.void], peers: PeerRows, sites: Integers, pivot: Pivot
+) -> None:
+    state, dimension = pivot.state[0], len(peers.quantizer.feature_weights)
+    is_wide = peers.quantizer.layout == INT16_LAYOUT
+    for site in sites:
+        prefetch_row(get_address(peers.values[records[site]["index"]]), peers.values.shape[1])
+    for site in sites:
+        record, bound = records[site], pivot.bounds[site]
+        product = multiply_levels(pivot.levels, get_address(peers.values[record["index"]]), is_wide)
+        square = record["squared_norm"] + state["squared_norm"]
+        square -= 2 * record["scale"] * state["scale"] * product
+        error = _bound_error(record["scale"], state["scale"], dimension)
+        bound["version"], bound["distance"] = state["version"], math.sqrt(max(square, 0.0)) + error
+        bound["slope"], bound["step"] = record["slope"], record["step"]
+
+
+@compile_subroutine
+def _set_pivot(records: NDArray[np.void], peers: PeerRows, keys: Integers, pivot: Pivot) -> None:
+    """Round the median of the holders of the first three `keys` to the largest of their scales."""
+    first, second, third = (
+        records[keys[0] & SITE_MASK],
+        records[keys[1] & SITE_MASK],
+        records[keys[2] & SITE_MASK],
+    )
+    scale = max(first["scale"], second["scale"], third["scale"], _MIN_SCALE)
+    factors = first["scale"] / scale, second["scale"] / scale, third["scale"] / scale
+    rows = peers.values[first["index"]], peers.values[second["index"]], peers.values[third["index"]]
+    state, levels = pivot.state[0], pivot.levels[: len(peers.quantizer.feature_weights)]
+    if peers.quantizer.layout == INT16_LAYOUT:
+        _round_median(
+            (rows[0].view(np.int16), rows[1].view(np.int16), rows[2].view(np.int16)),
+            factors,
+            levels,
+        )
+    else:
+        _round_median(
+            (rows[0].view(np.int8), rows[1].view(np.int8), rows[2].view(np.int8)), factors, levels
+        )
+    state["version"], state["scale"] = state["version"] + 1, scale
+    state["squared_norm"] = scale * scale * multiply_levels(pivot.levels, get_address(levels), True)
+
+
 @compile_inline
 def _round_median(
-    rows: tuple[NDArray[np.integer], ...], factors: tuple[float, ...], median: Levels
+    rows: tuple[NDArray[np.integer], ...], factors: tuple[float, ...], levels: NDArray[np.int16]
 ) -> None:
     first, second, third = np.float32(factors[0]), np.float32(factors[1]), np.float32(factors[2])
-    for index in range(len(median)):
+    for index in range(len(levels)):
         value = select_median(
             np.float32(rows[0][index]) * first,
             np.float32(rows[1][index]) * second,
             np.float32(rows[2][index]) * third,
         )
-        median[index] = np.int32(np.rint(value))
+        levels[index] = np.int32(np.rint(value))

@@ -21,8 +21,8 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows, compute_row_distance
 from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
-from protoblend.aggregation.native.products import LEVEL_STEP
 from protoblend.aggregation.native.simd import (
+    get_address,
     view_row,
 )
 from protoblend.aggregation.peer.blending.curves import (
@@ -34,7 +34,8 @@ from protoblend.aggregation.peer.blending.curves import (
 )
 from protoblend.aggregation.peer.blending.prescreening import (
     MAX_DEVIATION_RATIO,
-    Levels,
+    Pivot,
+    allocate_pivot,
     is_class_clean,
     select_median,
 )
@@ -74,7 +75,7 @@ class _Workspace(NamedTuple):
     typical_curves: Floats
     # `[query]`: bit c is set if `is_class_clean`.
     clean_masks: Integers
-    median_levels: Levels
+    pivot: Pivot
 
 
 def screen_holders(
@@ -100,7 +101,7 @@ def screen_holders(
         np.empty((3, _STEP_SAMPLE_SIZE + 1)),
         np.empty((len(own_addresses), len(TypicalCurve._fields))),
         np.zeros(len(own_addresses), np.int64),
-        np.zeros(-(-len(curves.feature_weights) // LEVEL_STEP) * LEVEL_STEP, np.int16),
+        allocate_pivot(len(curves.steps), len(curves.feature_weights), selection.keys.shape[2]),
     )
     _screen_holders(
         curves, records, peers, own_addresses, is_inside, outside_masks, selection, is_suspect, work
@@ -128,12 +129,7 @@ def _screen_holders(
         for query in range(len(own_addresses)):
             keys = selection.keys[label, query, : selection.counts[label, query]]
             is_clean = len(keys) >= MIN_MEDIAN_COUNT and is_class_clean(
-                records[label],
-                peers,
-                keys,
-                _get_typical_curve(work, query),
-                work.median_levels,
-                work.values,
+                records, peers, label, keys, _get_typical_curve(work, query), work.pivot
             )
             for key in keys[: len(keys) * is_inside[query]]:
                 is_clean &= outside_masks[key & SITE_MASK] == 0
@@ -256,7 +252,7 @@ def _measure_excesses(
     third_row = view_row(addresses[third], len(median_row))
     for index in range(len(median_row)):
         median_row[index] = select_median(first_row[index], second_row[index], third_row[index])
-    median_address = int(np.int64(median_row.ctypes.data))
+    median_address = get_address(median_row)
     for rank in range(len(keys)):
         address = addresses[keys[rank] & SITE_MASK]
         deviations[rank] = compute_row_distance(address, median_address, curves.feature_weights)

@@ -156,7 +156,7 @@ def blend_tile(
         is_offset_only,
         np.zeros(tile.weights.shape, np.bool_),
         Holders(*np.empty((len(Holders._fields), list_size))),
-        allocate_holder_buffer(len(fleet.summaries), dimension, list_size),
+        allocate_holder_buffer(len(fleet.summaries), site_count, dimension, list_size),
         np.empty((site_count, CLASS_COUNT), np.int64),
         np.empty((site_count, CLASS_COUNT)),
         allocate_aligned((site_count, CLASS_COUNT, CLASS_COLUMN_COUNT), np.float32),
@@ -270,7 +270,7 @@ def _sum_class(
             weights, fields = tile.weights[label, query, :count], tile.neighborhoods[query]
             neighborhood = Neighborhood(fields[0], fields[1], fields[2])
             is_suspect = work.is_suspect[label, query]
-            load_holders(work.buffer, keys[query, :count], is_suspect, work.holders)
+            load_holders(work.buffer, query - start, keys[query, :count], is_suspect, work.holders)
             support[query, label] = weigh_holders(
                 work.holders, count, neighborhood, fleet.parameters, weights
             )

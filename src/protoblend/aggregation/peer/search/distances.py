@@ -20,9 +20,11 @@ from protoblend.aggregation.native.simd import (
     allocate_aligned,
     count_trailing_zeros,
     fill_lanes,
+    get_address,
     load_lanes,
-    match_range,
+    prefetch_line,
     prefetch_row,
+    store_keys,
     store_lanes,
 )
 from protoblend.aggregation.panels import Panels
@@ -52,9 +54,8 @@ class _Workspace(NamedTuple):
     # `[query]` and `[query, k]`: the rows that each query holds.
     label_counts: Integers
     labels: Integers
-    # The arguments of `pool_distance` for one chunk of peers: `[query, peer]` and `[peer]`.
+    # `[query, peer]`: the weighted sums of `pool_distance` for one chunk of peers.
     sums: Floats
-    evidence: Floats
     nearest_keys: Integers
 
 
@@ -80,7 +81,6 @@ def compare_rows(
         np.empty(query_count, np.int64),
         np.empty((query_count, ROW_COUNT), np.int64),
         allocate_aligned((query_count, _CHUNK_SIZE), np.float64),
-        allocate_aligned((_CHUNK_SIZE,), np.float64),
         np.full((query_count, BANDWIDTH_RANK), NO_PEER_KEY),
     )
     _compute_keys(
@@ -112,13 +112,11 @@ def insert_key(key: int, smallest: Integers, size: int) -> None:
 
 
 @compile_inline
-def insert_keys(keys: Integers, smallest: Integers) -> None:
-    """Merge `keys`, whose count is a multiple of LANE_COUNT, into the ascending `smallest`."""
-    for start in range(0, len(keys), LANE_COUNT):
-        lanes = match_range(keys, start, -1, smallest[-1])
-        while lanes != 0:
-            insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
-            lanes &= lanes - 1
+def insert_lanes(keys: Integers, start: int, lanes: int, smallest: Integers) -> None:
+    """Insert the `keys` from `start` whose bit is set in `lanes` into the ascending `smallest`."""
+    while lanes != 0:
+        insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
+        lanes &= lanes - 1
 
 
 @compile_kernel
@@ -131,7 +129,7 @@ def _compute_keys(
     workspace: _Workspace,
     keys: Integers,
 ) -> None:
-    queries, own_evidence, label_counts, labels, sums, evidence, nearest_keys = workspace
+    queries, own_evidence, label_counts, labels, sums, nearest_keys = workspace
     quantize_queries(queries, addresses, sites, panels.rows)
     for query in range(len(sites)):
         own_evidence[query], label_counts[query] = 0.0, 0
@@ -147,45 +145,29 @@ def _compute_keys(
         stop_group = min(first_group + _CHUNK_GROUP_COUNT, group_count)
         for label in range(ROW_COUNT):
             _add_class(panels, queries, reliabilities, label, first_group, stop_group, sums)
-        peers = panels.group_sites[first_group:stop_group].flat
-        weights = panels.weights[first_group:stop_group]
         for query in range(len(sites)):
-            chunk_keys = keys[query, first_group * LANE_COUNT : stop_group * LANE_COUNT]
-            # The next query's keys are a whole row away, which the CPU does not predict.
-            prefetch_row(np.int64(chunk_keys.ctypes.data) + keys.strides[0], 2 * _CHUNK_SIZE)
-            query_labels = labels[query, : label_counts[query]]
-            _sum_evidence(weights, reliabilities[query], query_labels, evidence)
-            own_site, weighted, own_total = sites[query], sums[query], own_evidence[query]
-            for column in range(len(chunk_keys)):
-                distance = pool_distance(weighted[column], evidence[column], own_total, parameters)
-                weighted[column] = 0.0
+            query_keys, query_labels = keys[query], labels[query, : label_counts[query]]
+            nearest, own_reliabilities = nearest_keys[query], reliabilities[query]
+            for group in range(first_group, stop_group):
+                column, evidence = group * LANE_COUNT, fill_lanes(0.0)
+                # The next query's keys are a whole row away, which the CPU does not predict.
+                address = get_address(query_keys) + keys.strides[0] + column * keys.itemsize
+                prefetch_line(address)
+                prefetch_line(address + LANE_COUNT // 2 * keys.itemsize)
+                for label in query_labels:
+                    weights = load_lanes(panels.weights, (group * ROW_COUNT + label) * LANE_COUNT)
+                    evidence = evidence + weights * own_reliabilities[np.uint64(label)]
+                index = query * _CHUNK_SIZE + (group - first_group) * LANE_COUNT
+                distances = pool_distance(
+                    load_lanes(sums, index), evidence, own_evidence[query], parameters
+                )
+                store_lanes(sums, index, fill_lanes(0.0))
                 # Rounding can leave the distance between near-identical sites below zero.
-                key = encode_key(distance if distance > 0 else 0.0, int(peers[column]))
-                is_peer = (evidence[column] > 0) & (peers[column] != own_site)
-                chunk_keys[column] = key if is_peer else NO_PEER_KEY
-            insert_keys(chunk_keys, nearest_keys[query])
-
-
-@compile_inline
-def _sum_evidence(
-    weights: Floats, reliabilities: Floats, labels: Integers, evidence: Floats
-) -> None:
-    """Write one query's `evidence` about the groups in `weights`."""
-    # Four groups at a time hide the latency of the additions. The last group may be repeated.
-    for group in range(0, len(weights), 4):
-        last = len(weights) - 1
-        groups = group, min(group + 1, last), min(group + 2, last), min(group + 3, last)
-        first = second = third = fourth = fill_lanes(0.0)
-        for label in labels:
-            index, reliability = label * LANE_COUNT, reliabilities[np.uint64(label)]
-            first = first + load_lanes(weights[groups[0]], index) * reliability
-            second = second + load_lanes(weights[groups[1]], index) * reliability
-            third = third + load_lanes(weights[groups[2]], index) * reliability
-            fourth = fourth + load_lanes(weights[groups[3]], index) * reliability
-        store_lanes(evidence, groups[0] * LANE_COUNT, first)
-        store_lanes(evidence, groups[1] * LANE_COUNT, second)
-        store_lanes(evidence, groups[2] * LANE_COUNT, third)
-        store_lanes(evidence, groups[3] * LANE_COUNT, fourth)
+                rule = SITE_MASK, sites[query], NO_PEER_KEY, nearest[-1]
+                lanes = store_keys(
+                    query_keys, column, distances, evidence, panels.group_sites, rule
+                )
+                insert_lanes(query_keys, column, lanes, nearest)
 
 
 @compile_subroutine
@@ -206,7 +188,7 @@ def _add_class(
         block = panels.values[first_panel : min(first_panel + BLOCK_PANEL_COUNT, stop_panel)]
         groups = panels.groups[first_panel:]
         size_bytes = len(block) * block.strides[0]
-        next_address = np.int64(block.ctypes.data) + size_bytes
+        next_address = get_address(block) + size_bytes
         for first_row in range(0, row_count, BLOCK_ROW_COUNT):
             # Each of the first products loads one part of the next block.
             first_byte = first_row // BLOCK_ROW_COUNT * _PREFETCH_SIZE_BYTES

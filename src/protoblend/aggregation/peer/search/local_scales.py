@@ -6,7 +6,6 @@ or belong to no cohort themselves, so it still abstains.
 """
 
 import functools
-from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +15,7 @@ from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.native.simd import LANE_COUNT, count_trailing_zeros, match_range
 from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer import rule
+from protoblend.aggregation.peer.search.cohorts import Cohorts
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
@@ -31,7 +31,6 @@ from protoblend.aggregation.peer.search.type_limits import is_type_match
 from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
 from protoblend.aggregation.quantization import SiteRows
 from protoblend.aggregation.sites import TILE_SIZE, SiteTable, sample_evenly, split_evenly
-from protoblend.protocol.uploads import HARDWARE_TAG
 
 # A site needs a local scale if its bandwidth exceeds this share of its distance limit.
 _MAX_BANDWIDTH_SHARE = 0.5
@@ -47,9 +46,6 @@ _MIN_SLOPE_SHARE = 1 / 32
 _MIN_UNCHECKED_COHORT_SIZE = 3
 # This many are one even if they do: noise can hide the common curve from every pair.
 _MIN_NOISY_COHORT_SIZE = 6
-
-# By room type and hardware.
-CohortIndices = dict[tuple[int, str | None], int]
 
 
 class ScaleQueries(NamedTuple):
@@ -71,30 +67,8 @@ class ScaleSites(NamedTuple):
     types: Integers
     noise: Floats
     slopes: Floats
-    # The results of `index_cohorts`.
-    cohorts: Integers
-    cohort_sizes: Integers
-    cohort_indices: CohortIndices
     # `[feature]`
     feature_weights: Floats
-
-
-def index_cohorts(
-    table: SiteTable, types: Integers, peers: Integers
-) -> tuple[Integers, Integers, CohortIndices]:
-    """Return an index of each site's room type and hardware, and the count of `peers` with both.
-
-    Both are 0 for a site that is no peer or has no type. The third result has each pair's index.
-    """
-    peers = peers[types[peers] != NO_TYPE]
-    hardware = (table.tags[site].get(HARDWARE_TAG) for site in peers.tolist())
-    pairs = list(zip(types[peers].tolist(), hardware, strict=True))
-    counts = Counter(pairs)
-    indices = {pair: index for index, pair in enumerate(counts, 1)}
-    cohorts, sizes = np.zeros((2, len(types)), np.int64)
-    cohorts[peers] = [indices[pair] for pair in pairs]
-    sizes[peers] = [counts[pair] for pair in pairs]
-    return cohorts, sizes, indices
 
 
 class LocalScales:
@@ -102,6 +76,7 @@ class LocalScales:
 
     def __init__(
         self,
+        table: SiteTable,
         signatures: Signatures,
         sites: ScaleSites,
         parameters: rule.PeerParameters,
@@ -109,6 +84,9 @@ class LocalScales:
     ) -> None:
         self._signatures, self._sites, self._parameters = signatures, sites, parameters
         self._class_mask = class_mask
+        # A site that the search omits cannot confirm that two holders are one cohort.
+        is_member = (table.class_masks & (class_mask or ~0) != 0) & (sites.types != NO_TYPE)
+        self.cohorts = Cohorts(table, sites.types, np.flatnonzero(is_member))
         # By cell and reference site: the site's bandwidth among the cell's candidates.
         self._bandwidths: dict[int, dict[int, float]] = {}
         # By cell: the results of `measure_scale`.
@@ -127,20 +105,15 @@ class LocalScales:
             nearest_keys = list_smallest_keys(keys, rule.BANDWIDTH_RANK)
         return keys, nearest_keys
 
-    def find_cohorts(self, types: Integers, hardware: list[str | None]) -> Integers:
-        """Return the cohort of each pair of `types` and `hardware`, or -1 if it has no peer."""
-        pairs = zip(types.tolist(), hardware, strict=True)
-        return np.array([self._sites.cohort_indices.get(pair, -1) for pair in pairs], np.int64)
-
     def mark_cohorts(self, cohorts: Integers, panels: Panels) -> Flags:
         """Return `[query, column]`: whether the peer is in the query's cohort."""
-        return np.asarray(cohorts[:, None] == self._sites.cohorts[panels.group_sites.ravel()])
+        return np.asarray(cohorts[:, None] == self.cohorts.indices[panels.group_sites.ravel()])
 
     @functools.cached_property
     def cohort_class_masks(self) -> Integers:
         """`[cohort]`: the classes that the cohort's peers hold. Index -1 has none."""
-        masks = np.zeros(len(self._sites.cohort_indices) + 2, np.int64)
-        np.bitwise_or.at(masks, self._sites.cohorts, self._sites.class_masks)
+        masks = np.zeros(self.cohorts.array_size, np.int64)
+        np.bitwise_or.at(masks, self.cohorts.indices, self._sites.class_masks)
         return masks
 
     def measure_scale(self, cell: int, panels: Panels) -> float:
@@ -236,10 +209,10 @@ class LocalScales:
 
     def _mark_members(self, sites: Integers, keys: Integers, is_neighbor: Flags) -> Flags:
         """Mark the neighbors whose curves or tags put them in the cohort of each of `sites`."""
-        masks, cohorts, neighbors = self._sites.class_masks, self._sites.cohorts, keys & SITE_MASK
+        masks, cohorts, neighbors = self._sites.class_masks, self.cohorts.indices, keys & SITE_MASK
         is_comparable = _mark_comparable(masks[sites], masks[neighbors])
         rows = self._signatures.select_queries(sites)
-        sizes = self._sites.cohort_sizes[neighbors] * (cohorts[sites, None] == cohorts[neighbors])
+        sizes = self.cohorts.sizes[neighbors] * (cohorts[sites, None] == cohorts[neighbors])
         is_checked = is_neighbor & is_comparable & (sizes < _MIN_NOISY_COHORT_SIZE)
         is_unlike = self._mark_unlike(rows, keys, is_checked)
         is_member = np.where(is_comparable, ~is_unlike, sizes >= _MIN_UNCHECKED_COHORT_SIZE)

@@ -6,15 +6,14 @@ a ridge classifier learns the types from the fleet's own means and tags, of whic
 """
 
 import functools
-import itertools
 from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.native.jit import compile_kernel, map_ranges
-from protoblend.aggregation.native.simd import view_row
+from protoblend.aggregation.arithmetic import Floats, Integers, read_rows
+from protoblend.aggregation.native.jit import map_ranges
+from protoblend.aggregation.peer.search.cohorts import Cohorts
 from protoblend.aggregation.peer.search.tag_vote import MIN_MISFIT, TagVote, select_voters
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags, TypeClassifier
 from protoblend.aggregation.peer.search.type_names import (
@@ -23,7 +22,7 @@ from protoblend.aggregation.peer.search.type_names import (
     normalize_tags,
 )
 from protoblend.aggregation.sites import Recipients, SiteTable, sample_irregularly, split_evenly
-from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
+from protoblend.protocol.uploads import ROOM_TYPE_TAG
 
 # A type with fewer peers cannot serve a site. From algorithm version 3, only peers that have
 # labelled an occupied room count.
@@ -69,8 +68,7 @@ class RoomTypes:
     def __init__(self, table: SiteTable, thread_count: int) -> None:
         self._presumes_tags = table.stages.presumes_tags
         self._normalizes_names = table.stages.normalizes_names
-        names = dict.fromkeys(tags.get(ROOM_TYPE_TAG) for tags in table.tags)
-        self._names = [name for name in names if name is not None]
+        self._names = [name for name in table.room_type_tags.values if name is not None]
         if self._normalizes_names:
             self._names = list(dict.fromkeys(map(normalize_name, self._names)))
         self._indices_by_name = {name: index for index, name in enumerate(self._names)}
@@ -108,10 +106,9 @@ class RoomTypes:
             self.indices = self._choose_types(table, sites, tagged, labels)
         self.indices = self._correct_spellings(table, sites, self.indices, similar)
         # A peer whose tag was replaced serves the type that it has now.
-        peer_types = (self.indices if self._presumes_tags else tagged)[peers]
-        self._has_peers = self._find_served_types(peer_types)
-        hardware = (table.tags[site].get(HARDWARE_TAG) for site in peers.tolist())
-        self._cohorts = set(zip(peer_types.tolist(), hardware, strict=True))
+        served_types = self.indices if self._presumes_tags else tagged
+        self._has_peers = self._find_served_types(served_types[peers])
+        self._cohorts = Cohorts(table, served_types, peers)
         self._is_misspelled = similar != NO_TYPE
 
     def infer_types(self, recipients: Recipients, thread_count: int) -> SiteTypes:
@@ -126,8 +123,7 @@ class RoomTypes:
         types[others] = self._correct_spellings(table, others, types[others], similar)
         is_misspelled = self._is_misspelled[reference_indices]
         is_misspelled[others] = similar != NO_TYPE
-        cohorts = zip(types.tolist(), (tags.get(HARDWARE_TAG) for tags in table.tags), strict=True)
-        has_cohort = np.fromiter((cohort in self._cohorts for cohort in cohorts), np.bool_)
+        has_cohort = self._cohorts.find_indices(table, np.arange(len(types)), types) > 0
         has_peers = self._has_peers[types]
         return SiteTypes(types, has_peers, has_peers & has_cohort & ~is_misspelled)
 
@@ -146,7 +142,8 @@ class RoomTypes:
 
     def _index_names(self, table: SiteTable, peers: Integers) -> None:
         """Define `_find_types`, which returns the fields of `_NamedTypes` for one name."""
-        counts = Counter(table.tags[site].get(ROOM_TYPE_TAG) for site in peers.tolist())
+        indices, names = table.room_type_tags
+        counts = Counter(map(names.__getitem__, indices[peers].tolist()))
         normalizes_names = self._normalizes_names
         corrects_spellings = self._presumes_tags and not normalizes_names
         ranked = counts.most_common(_SPELLED_TYPE_COUNT if corrects_spellings else 0)
@@ -171,9 +168,9 @@ class RoomTypes:
         return np.bincount(peer_types % type_count, minlength=type_count) >= MIN_PEER_COUNT
 
     def _read_tags(self, table: SiteTable, sites: Integers) -> _NamedTypes:
-        pairs = (self._find_types(table.tags[site].get(ROOM_TYPE_TAG)) for site in sites.tolist())
-        types = np.fromiter(itertools.chain.from_iterable(pairs), np.int64, 2 * len(sites))
-        return _NamedTypes(*types.reshape(-1, 2).T.copy())
+        indices, names = table.room_type_tags
+        types = np.array(list(map(self._find_types, names)), np.int64).reshape(-1, 2)
+        return _NamedTypes(*types[indices[sites]].T.copy())
 
     def _classify_sites(
         self, table: SiteTable, sites: Integers, tagged: Integers, thread_count: int
@@ -263,14 +260,4 @@ class RoomTypes:
 
 
 def _read_means(table: SiteTable, sites: Integers) -> Floats:
-    means = np.empty((len(sites), table.dimension))
-    _copy_rows(table.mean_addresses[sites], means)
-    return means
-
-
-@compile_kernel
-def _copy_rows(addresses: Integers, rows: Floats) -> None:
-    for position in range(len(addresses)):
-        source, target = view_row(addresses[position], rows.shape[1]), rows[position]
-        for index in range(len(source)):
-            target[index] = source[index]
+    return read_rows(table.mean_addresses[sites], table.dimension)

@@ -14,15 +14,17 @@ from protoblend.aggregation.native.jit import compile_inline, compile_kernel, co
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     count_trailing_zeros,
+    get_address,
     match_bits,
     match_range,
+    prefetch_line,
     rank_lanes,
 )
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
     insert_key,
-    insert_keys,
+    insert_lanes,
 )
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -123,9 +125,7 @@ def find_median_holders(
             for start in range(0, len(keys), LANE_COUNT):
                 lanes = match_range(keys, start, -1, max_key)
                 lanes &= match_bits(masks.by_column, start, 1 << label)
-                while lanes != 0:
-                    insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
-                    lanes &= lanes - 1
+                insert_lanes(keys, start, lanes, smallest)
 
 
 @compile_inline
@@ -201,7 +201,8 @@ def _list_smallest_keys(keys: Integers, smallest: Integers) -> None:
 def find_smallest_keys(keys: Integers, max_key: int, smallest: Integers) -> int:
     """Write the smallest `keys` up to `max_key` to `smallest`, ascending. Return their count."""
     smallest[:] = max_key + 1
-    insert_keys(keys, smallest)
+    for start in range(0, len(keys), LANE_COUNT):
+        insert_lanes(keys, start, match_range(keys, start, -1, smallest[-1]), smallest)
     count = 0
     for key in smallest:
         count += key <= max_key
@@ -224,9 +225,12 @@ def _collect_keys(
     """
     # A match is a group's first column, shifted above a bit for each matching lane.
     matches, batch = selection.matches, selection.batch
-    match_count = 0
+    # The next query's keys follow these, and a tile's keys exceed the L2 cache.
+    match_count, next_address = 0, get_address(keys) + keys.nbytes
     for column in columns:
         lanes = match_range(keys, column, lower, upper) & match_bits(masks, column, bits)
+        prefetch_line(next_address + column * keys.itemsize)
+        prefetch_line(next_address + (column + LANE_COUNT // 2) * keys.itemsize)
         matches[np.uint64(match_count)] = column << LANE_COUNT | lanes
         match_count += lanes != 0
     index = 0

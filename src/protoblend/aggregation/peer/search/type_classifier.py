@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
 from protoblend.aggregation.matrices import invert_positive_definite, multiply_exactly
+from protoblend.aggregation.native.jit import compile_kernel
 
 Flags = NDArray[np.bool_]
 
@@ -43,7 +44,11 @@ class TypeClassifier:
         self._is_magnitude = (
             np.count_nonzero(means <= 0, axis=0) <= _MAX_NEGATIVE_SHARE * site_count
         )
-        values = self._compress_magnitudes(means)
+        values = np.empty((site_count, dimension + 1))
+        _scale_means(
+            means, self._is_magnitude, np.zeros(dimension), np.ones(dimension), np.inf, values
+        )
+        values = values[:, :-1]
         self._center = compute_lower_median(values, default=0.0)
         deviations = compute_lower_median(np.abs(values - self._center), default=0.0)
         self._deviations = np.where(deviations > 0, deviations, np.inf)
@@ -105,15 +110,12 @@ class TypeClassifier:
         is_near = (sum_columns(np.square(residuals)) <= max_residual) | (residuals.shape[1] == 1)
         return np.asarray(is_near & (leverages <= max_leverage))
 
-    def _compress_magnitudes(self, means: Floats) -> Floats:
-        """Take the 8th root of magnitudes. Like a logarithm, it turns a gain into an offset."""
-        return np.where(self._is_magnitude, np.sqrt(np.sqrt(np.sqrt(np.abs(means)))), means)
-
     def standardize_means(self, means: Floats) -> Floats:
         """The last column is constant, so it is both the intercept and the largest magnitude."""
-        features = np.full((len(means), means.shape[1] + 1), _MAX_DEVIATION)
-        deviations = (self._compress_magnitudes(means) - self._center) / self._deviations
-        np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION, out=features[:, :-1])
+        features = np.empty((len(means), means.shape[1] + 1))
+        _scale_means(
+            means, self._is_magnitude, self._center, self._deviations, _MAX_DEVIATION, features
+        )
         return features
 
     def _choose_types(self, scores: Floats, is_tagged: Flags) -> Integers:
@@ -126,6 +128,30 @@ class TypeClassifier:
         for column, type_scores in zip(scores.T, self._type_scores.T, strict=True):
             costs += np.square(column[:, None] - type_scores)
         return costs
+
+
+@compile_kernel
+def _scale_means(
+    means: Floats,
+    is_magnitude: Flags,
+    center: Floats,
+    deviations: Floats,
+    limit: float,
+    features: Floats,
+) -> None:
+    """Write the standard scores of `means`, clipped at `limit`, and `limit` in a last column.
+
+    A magnitude is replaced by its 8th root, which like a logarithm turns a gain into an offset.
+    """
+    has_magnitudes = is_magnitude.any()
+    for site in range(len(means)):
+        mean, row = means[site], features[site]
+        for index in range(len(mean)):
+            value = mean[index]
+            if has_magnitudes and is_magnitude[index]:
+                value = math.sqrt(math.sqrt(math.sqrt(abs(value))))
+            row[index] = min(max((value - center[index]) / deviations[index], -limit), limit)
+        row[-1] = limit
 
 
 def _exceeds_chance(is_correct: Flags, majority_count: float) -> bool:
