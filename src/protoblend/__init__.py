@@ -23,6 +23,8 @@ if TYPE_CHECKING:
     from protoblend.site.client.outcomes import RoundResult as RoundResult
     from protoblend.site.client.tls import create_ssl_context as create_ssl_context
     from protoblend.site.client.transport import Attempt as Attempt
+    from protoblend.site.csi.extractor import CsiExtractor as CsiExtractor
+    from protoblend.site.csi.reader import read_packets as read_packets
     from protoblend.site.encoder import Encoder as Encoder
     from protoblend.site.encoder import create_encoder as create_encoder
     from protoblend.site.errors import AuthenticationError as AuthenticationError
@@ -42,6 +44,8 @@ else:
         "protocol.uploads": ["Upload"],
         "site.client.blocking": ["SiteClient"],
         "site.client.asynchronous": ["AsyncSiteClient", "create_upload"],
+        "site.csi.extractor": ["CsiExtractor"],
+        "site.csi.reader": ["read_packets"],
         "site.encoder": ["Encoder", "create_encoder"],
         "site.errors": [
             "AuthenticationError",

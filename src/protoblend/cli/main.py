@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from protoblend import __version__
-from protoblend.cli import site_backup, site_run, site_state
+from protoblend.cli import csi, site_backup, site_run, site_state
 from protoblend.cli.options import create_group
 from protoblend.cli.output import print_notice
 from protoblend.errors import ExpectedError
@@ -31,6 +31,10 @@ def create_app(*, has_cluster_commands: bool = True) -> typer.Typer:
     site_app.command("backup")(site_backup.back_up_site)
     site_app.command("restore")(site_backup.restore_site)
     app.add_typer(site_app, name="site")
+    csi_app = create_group("Read raw CSI captures.")
+    csi_app.command("features")(csi.print_features)
+    csi_app.command("inspect")(csi.inspect_capture)
+    app.add_typer(csi_app, name="csi")
     return app
 
 
@@ -58,7 +62,9 @@ def main() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         # A site has a memory budget, so it does not load the other commands.
-        create_app(has_cluster_commands=sys.argv[1:2] != ["site"])(prog_name="protoblend")
+        create_app(has_cluster_commands=sys.argv[1:2] not in (["site"], ["csi"]))(
+            prog_name="protoblend"
+        )
     except OSError as error:
         path = f"{os.fsdecode(error.filename)}: " if isinstance(error.filename, str) else ""
         print_notice(f"Error: {path}{error.strerror or error}")

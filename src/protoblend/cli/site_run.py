@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 import typer
 
+from protoblend.cli import csi
 from protoblend.cli.column_options import (
     DateColumnOption,
     DecimalCommaOption,
@@ -97,6 +98,12 @@ def run_site(
     proxy: Annotated[
         str | None, typer.Option(metavar="URL", envvar="PROTOBLEND_PROXY", help="An HTTP proxy.")
     ] = None,
+    csi_format: Annotated[
+        csi.CsiFormat | None,
+        typer.Option("--csi", help="The input is raw CSI in this format, or udp://ADDRESS:PORT."),
+    ] = None,
+    transmitter: csi.TransmitterOption = None,
+    start_time: csi.StartTimeOption = None,
     label_column: LabelColumnOption = "label",
     time_column: TimeColumnOption = None,
     time_format: TimeFormatOption = None,
@@ -112,23 +119,27 @@ def run_site(
 
     The input is CSV with a header: `label` (0 to 20, or empty), optionally `time` (Unix time or
     ISO 8601), and one column for each feature. An invalid row is reported and skipped, and makes
-    the exit status 1.
+    the exit status 1. With --csi, the input is packets, and labels come from `site label`.
     """
     import contextlib
     import functools
     import logging
     import sys
 
+    from protoblend.csv_input.columns import ColumnOptions
     from protoblend.csv_input.records import open_csv
+    from protoblend.csv_input.rows import RowReader
     from protoblend.runtime.memory import share_allocator_arenas
     from protoblend.site.agent.arrivals import TimedFile
     from protoblend.site.agent.count_writer import CountWriter
+    from protoblend.site.agent.csi_input import CsiRowProcessor, CsiRowReader
     from protoblend.site.agent.features import match_features, open_reader
     from protoblend.site.agent.output import CountFormatter
     from protoblend.site.agent.output_writer import OutputWriter, StalledLogFilter
     from protoblend.site.agent.processor import RowProcessor
     from protoblend.site.agent.runner import handle_sigterm, run_agent, wait_for_header
     from protoblend.site.client.tokens import TokenSource
+    from protoblend.site.csi.reader import refuse_binary_capture
     from protoblend.site.encoder import FeatureEncoder, MissingEncoder
     from protoblend.site.joining import JoinToken
     from protoblend.site.onnx_encoder import load_encoder
@@ -170,9 +181,23 @@ def run_site(
         site_id, output_format, has_details=details, period_seconds=period_seconds
     )
     # Never closed: the thread that reads it may be blocked in a read when the command ends.
-    file = TimedFile(sys.stdin.fileno() if input_path == "-" else input_path)
-    stream = open_csv(file)
-    is_live = not stream.seekable()
+    file = (
+        None if csi_format else TimedFile(sys.stdin.fileno() if input_path == "-" else input_path)
+    )
+    stream = file and open_csv(file)
+    is_live = not (stream.seekable() if stream else csi.is_recording(input_path))
+    if not csi_format and (transmitter or start_time):
+        raise typer.BadParameter("--transmitter and --start-time need it", param_hint="--csi")
+    if csi_format and columns != ColumnOptions():
+        raise typer.BadParameter("the options for CSV columns do not apply", param_hint="--csi")
+    start_seconds = csi.parse_start_time(start_time)
+
+    def open_input(store: SiteStore) -> RowReader:
+        if not stream:
+            packets = csi.open_capture(input_path, csi_format, transmitter)
+            return CsiRowReader(packets, start_seconds, is_file=not is_live)
+        refuse_binary_capture(stream)
+        return open_reader(stream, columns, store)
 
     def open_site(store: SiteStore, encoder: FeatureEncoder) -> Site:
         return Site(
@@ -202,7 +227,7 @@ def run_site(
             # Without a saved encoder, the site has no space to upload to.
             can_upload = store.model and not isinstance(store.encoder, MissingEncoder)
             reader = wait_for_header(
-                functools.partial(open_reader, stream, columns, store),
+                functools.partial(open_input, store),
                 store,
                 output,
                 functools.partial(open_site, store, store.encoder) if can_upload else None,
@@ -212,12 +237,16 @@ def run_site(
             if period_seconds and reader.is_file and not reader.has_time_column:
                 raise ValueError("--every needs a time column in a file; pass --time-column")
             with open_site(store, match_features(reader, columns, store, encoder)) as site:
-                processor = RowProcessor(
-                    site,
-                    reader,
-                    store,
-                    formatter,
-                    checks_counters=not (feature_columns or store.has_own_encoder),
+                processor = (
+                    CsiRowProcessor(site, reader, store, formatter)
+                    if isinstance(reader, CsiRowReader)
+                    else RowProcessor(
+                        site,
+                        reader,
+                        store,
+                        formatter,
+                        checks_counters=not (feature_columns or store.has_own_encoder),
+                    )
                 )
                 invalid_count = run_agent(
                     site, reader, processor, output, file, wait_for_blend=wait

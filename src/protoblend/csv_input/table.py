@@ -31,9 +31,19 @@ _TIME_CELL = re.compile(r"\d:\d\d|\d{9}")
 # A spreadsheet's error value, or its `###` for a narrow column, as the first cell of a row.
 _ERROR_CELL = re.compile(r"#(n/a|n/?[vd]|div/0!|[a-z]+[!?]|##+) *[,;\t|]", re.IGNORECASE)
 
+# The header or a packet of an ESP32, whose other columns describe the radio and not the room.
+_ESP32_LINE = re.compile(r"\blocal_timestamp\b.*\b(data|CSI_DATA)\b|\bCSI_DATA,[^\[]*\[")
+
 _Row = TypeVar("_Row")
 
 _logger = logging.getLogger("protoblend.site")
+
+
+def format_raw_csi_message(format_name: str) -> str:
+    return (
+        f"the input is raw CSI in the format {format_name}, not rows of features. Pass `--csi "
+        f"{format_name}` to `site run`, or convert it with `protoblend csi features`"
+    )
 
 
 class InvalidLine(NamedTuple):
@@ -192,6 +202,8 @@ class Table(abc.ABC, Generic[_Row]):
         row_count, found, has_null = 0, "", False
         for line_count, (line_number, text, _) in enumerate(self._records, 1):
             has_null |= "\0" in text
+            if not self.options.features and _ESP32_LINE.search(text[:1000]):
+                raise ValueError(format_raw_csi_message("esp32"))
             for header in parse_headers(text, {*key_names, *known_names, "time", "timestamp"}):
                 if {*key_names}.intersection(header.names) and self._is_first_header(header):
                     if text.strip("\0").count("\0") > len(text) / 3:

@@ -23,6 +23,7 @@ from protoblend.csv_input.times import TimeKind, TimeParser, format_time
 from protoblend.evaluation.sources import SiteData, SiteInfo, validate_tags
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 from protoblend.runtime.text import CONTROL_CHARACTER
+from protoblend.site.csi.reader import refuse_binary_capture
 from protoblend.site.encoder import MAX_FEATURE_COUNT
 
 SITE_COLUMN = "site"
@@ -221,6 +222,7 @@ def load_fleet_csv(
     columns = columns or ColumnOptions()
     try:
         with open_csv(path) as file:
+            refuse_binary_capture(file)
             reader = RowReader(file, columns._replace(site=columns.site or SITE_COLUMN))
             return CsvFleet(reader, test_from, not (has_encoder or columns.features))
     except OSError as error:

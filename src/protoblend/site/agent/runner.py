@@ -38,7 +38,7 @@ def run_agent(
     reader: RowReader,
     processor: RowProcessor,
     output: CountWriter,
-    file: TimedFile,
+    file: TimedFile | None,
     *,
     wait_for_blend: bool,
 ) -> int:
@@ -69,7 +69,7 @@ def run_agent(
                 processor.has_unsaved_samples = False
             except StateError:
                 next_save_time = time.monotonic() + SAVE_RETRY_SECONDS
-        output.write_counts(counts, has_rows=bool(rows))
+        output.write_counts(counts, has_rows=any(row.features.size for row in rows))
     output.end_input()
     site.stop()
     try:
@@ -169,7 +169,7 @@ def _send_last_upload(site: Site, *, wait_for_blend: bool) -> None:
         log_failure(error)
 
 
-def _read_batches(reader: RowReader, file: TimedFile) -> Iterator[list[Row | InvalidRow]]:
+def _read_batches(reader: RowReader, file: TimedFile | None) -> Iterator[list[Row | InvalidRow]]:
     """Yield whatever rows have arrived: large batches from a file, single rows from a sensor.
 
     The reader's error is raised after the rows before it. A pipe is read from this call on.
@@ -181,7 +181,7 @@ def _read_batches(reader: RowReader, file: TimedFile) -> Iterator[list[Row | Inv
     def read_rows() -> None:
         try:
             for row in reader:
-                if isinstance(row, Row) and not reader.has_time_column:
+                if file and isinstance(row, Row) and not reader.has_time_column:
                     row = row._replace(arrival_time=file.arrival_time)
                 items.put(row)
             items.put(None)

@@ -1,0 +1,1 @@
+"""Measurements of `protoblend.site.csi`. docs/csi.md has the commands and the results."""

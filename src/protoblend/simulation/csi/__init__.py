@@ -1,0 +1,1 @@
+"""Simulated captures of raw CSI, in each supported wire format."""

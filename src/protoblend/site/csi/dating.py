@@ -1,0 +1,48 @@
+"""Converts the times of rows from the packets' clock."""
+
+import itertools
+import math
+import time
+from collections.abc import Iterator
+
+from protoblend.site.csi.extractor import CsiExtractor, CsiRow
+from protoblend.site.csi.features import WINDOW_SECONDS
+from protoblend.site.csi.packets import MIN_UNIX_TIME, Packet
+
+# A row is live if it follows the previous one after the same time on both clocks, within this.
+_MAX_LIVE_DELAY_SECONDS = 1.0
+
+
+def extract_dated_rows(
+    packets: Iterator[Packet], start_time: float | None = None, *, is_live: bool = False
+) -> Iterator[CsiRow]:
+    """Yield rows whose time is the first of these that is known.
+
+    1. `start_time`, the Unix time of the first packet, plus the time since that packet.
+    2. The capture's own Unix time.
+    3. With `is_live`, the time of arrival. It is NaN for a row that has waited in a buffer.
+    4. The seconds since the first packet, without the time that a restart of the sensor took.
+    """
+    first_packet = next(packets)
+    previous_time, previous_arrival = first_packet.time, time.monotonic()
+    offset, has_rows = (start_time or 0) - first_packet.time, False
+    for row in CsiExtractor().extract_rows(itertools.chain([first_packet], packets)):
+        arrival = time.monotonic()
+        if start_time is None and row.time >= MIN_UNIX_TIME:
+            seconds = row.time
+        elif start_time is None and is_live:
+            delay = arrival - previous_arrival - (row.time - previous_time)
+            seconds = time.time() if abs(delay) <= _MAX_LIVE_DELAY_SECONDS else math.nan
+        else:
+            if row.time <= previous_time:
+                if start_time is not None:
+                    raise ValueError(
+                        f"the sensor's clock restarts {previous_time + offset - start_time:.0f} s "
+                        "into the capture, so --start-time cannot date the rest; split the capture"
+                    )
+                offset += previous_time + WINDOW_SECONDS - row.time
+            seconds = row.time + offset
+        previous_time, previous_arrival, has_rows = row.time, arrival, True
+        yield row._replace(time=round(seconds, 3))
+    if not has_rows:
+        raise ValueError(f"the capture is shorter than the {WINDOW_SECONDS:g} s of one row")

@@ -1,0 +1,169 @@
+"""`CsiExtractor`: turns a stream of packets into one row of features for each step."""
+
+import collections
+import math
+from collections.abc import Hashable, Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from protoblend.site.csi import binning, stillness
+from protoblend.site.csi.binning import STEP_SECONDS, Bins
+from protoblend.site.csi.features import (
+    FEATURE_NAMES,
+    WINDOW_SECONDS,
+    WINDOW_STEP_COUNT,
+    compute_features,
+)
+from protoblend.site.csi.packets import Packet
+
+FEW_PACKETS_STATUS = "few_packets"
+# A larger step in time counts only once the next packet confirms it.
+_MAX_TRUSTED_STEP_SECONDS = 1.0
+# These two bound the memory. A packet that follows its link's last one sooner is not used.
+_MIN_PACKET_INTERVAL_SECONDS, _MAX_LINK_COUNT = 0.004, 256
+# The transmitter with the most packets is used. Their weight halves in two minutes.
+_ACTIVITY_DECAY = 0.5 ** (STEP_SECONDS / 120)
+_FORGOTTEN_AFTER_STEP_COUNT = 15
+
+
+class CsiRow(NamedTuple):
+    # The end of the window, on the clock of the packets.
+    time: float
+    # In the order of `CsiExtractor.feature_names`. None if the window has too few usable packets.
+    features: NDArray[np.float64] | None
+    # From 0.7 on, the last 96 s suggest a person who keeps still. None until they have passed.
+    still_score: float | None = None
+
+    @property
+    def status(self) -> str:
+        return FEW_PACKETS_STATUS if self.features is None else "ok"
+
+
+class _Link:
+    """The packets of one transmitter, layout and shape."""
+
+    def __init__(self, transmitter: str) -> None:
+        self.transmitter = transmitter
+        # Those of the current step.
+        self.packets: list[Packet] = []
+        self.activity, self.idle_step_count = 0.0, 0
+        self.window = collections.deque[Bins | None]([None] * WINDOW_STEP_COUNT, WINDOW_STEP_COUNT)
+        self.history = collections.deque[Bins | None](maxlen=stillness.HISTORY_STEP_COUNT)
+
+    def end_step(self, start_time: float, is_selected: bool) -> None:
+        bins = None
+        if is_selected and len(self.packets) >= binning.MIN_STEP_PACKET_COUNT:
+            bins = binning.bin_packets(self.packets, start_time)
+        self.window.append(bins)
+        self.history.append(bins and stillness.coarsen_bins(bins))
+        self.idle_step_count = 0 if self.packets else self.idle_step_count + 1
+        self.packets = []
+
+
+class CsiExtractor:
+    """Computes a row from the last 8 s of packets, every 2 s. Not thread-safe.
+
+    It uses the transmitter that has sent the most packets in recent minutes. After a gap of over
+    8 s, or a step back in time, it starts anew. Its memory does not grow with time.
+    """
+
+    feature_names = FEATURE_NAMES
+
+    def __init__(self) -> None:
+        # The transmitter of the last row.
+        self.transmitter: str | None = None
+        self._links: dict[Hashable, _Link] = {}
+        self._start_time = self._step_time = self._last_time = math.nan
+        self._step_count = 0
+        self._unconfirmed_packet: Packet | None = None
+        self._still_score: float | None = None
+
+    def extract_rows(self, packets: Iterable[Packet]) -> Iterator[CsiRow]:
+        for packet in packets:
+            yield from self.add_packet(packet)
+
+    def add_amplitudes(
+        self, time: float, amplitudes: ArrayLike, *, bandwidth_mhz: int = 20, transmitter: str = ""
+    ) -> list[CsiRow]:
+        """Add a packet from other hardware, and return the rows that it completes.
+
+        `time` is in seconds. `amplitudes` is `[..., subcarrier]`, with any axes of antennas first.
+        Its values are linear magnitudes or complex numbers.
+        """
+        values = np.asarray(amplitudes)
+        subcarrier_count = values.shape[-1] if values.ndim and values.size else 0
+        if values.dtype.kind not in "iufc" or subcarrier_count < binning.MIN_SUBCARRIER_COUNT:
+            raise ValueError(
+                f"amplitudes has shape {values.shape} and type {values.dtype}; expected numbers, "
+                f"with at least {binning.MIN_SUBCARRIER_COUNT} subcarriers along the last axis"
+            )
+        values = np.abs(values) if values.dtype.kind == "c" else values
+        if not 0 <= values.min() <= values.max() < 1e30:
+            raise ValueError(
+                f"amplitudes ranges from {values.min()} to {values.max()}; expected finite "
+                "magnitudes of 0 or more, not decibels"
+            )
+        if not abs(time) < 1e11:
+            raise ValueError(f"time is {time}; expected a finite number of seconds")
+        rows = values.astype(np.float32).reshape(-1, subcarrier_count)
+        band_count = max(int(bandwidth_mhz) // 20, 1)
+        return self.add_packet(Packet(float(time), rows, transmitter, band_count, band_count))
+
+    def add_packet(self, packet: Packet) -> list[CsiRow]:
+        """Return the rows that `packet` completes, which is usually none."""
+        previous, self._unconfirmed_packet = self._unconfirmed_packet, None
+        if abs(packet.time - self._last_time) <= _MAX_TRUSTED_STEP_SECONDS:
+            return self._accept_packet(packet)
+        if previous is None or packet.time < previous.time - _MAX_TRUSTED_STEP_SECONDS:
+            self._unconfirmed_packet = packet
+            return []
+        rows = []
+        if not 0 < previous.time - self._last_time <= WINDOW_SECONDS:
+            if previous.time > self._last_time:
+                rows.append(CsiRow(self._step_time + STEP_SECONDS, None))
+            self._links, self._step_count, self._still_score = {}, 0, None
+            self._start_time = self._step_time = previous.time
+        return rows + self._accept_packet(previous) + self.add_packet(packet)
+
+    def _accept_packet(self, packet: Packet) -> list[CsiRow]:
+        rows, time = [], packet.time
+        while time >= self._step_time + STEP_SECONDS:
+            if row := self._end_step():
+                rows.append(row)
+        self._last_time = time
+        key = (packet.transmitter, packet.layout, packet.amplitudes.shape)
+        if not (link := self._links.get(key)):
+            if len(self._links) == _MAX_LINK_COUNT:
+                del self._links[min(self._links, key=lambda key: self._links[key].activity)]
+            link = self._links[key] = _Link(packet.transmitter)
+        link.activity += 1
+        packets = link.packets
+        if time >= (
+            packets[-1].time + _MIN_PACKET_INTERVAL_SECONDS if packets else self._step_time
+        ):
+            packets.append(packet)
+        return rows
+
+    def _end_step(self) -> CsiRow | None:
+        busiest = max(self._links.values(), key=lambda link: link.activity, default=_Link(""))
+        self.transmitter, streams = busiest.transmitter, [np.empty((0, len(FEATURE_NAMES)))]
+        for key, link in list(self._links.items()):
+            link.end_step(self._step_time, link.transmitter == self.transmitter)
+            link.activity *= _ACTIVITY_DECAY
+            if link.idle_step_count > _FORGOTTEN_AFTER_STEP_COUNT:
+                del self._links[key]
+            elif link.transmitter == self.transmitter and (bins := binning.join_bins(link.window)):
+                streams.append(compute_features(bins))
+        self._step_count += 1
+        self._step_time = self._start_time + self._step_count * STEP_SECONDS
+        if self._step_count < WINDOW_STEP_COUNT:
+            return None
+        if not self._step_count % WINDOW_STEP_COUNT:
+            is_full = len(busiest.history) == stillness.HISTORY_STEP_COUNT
+            history = binning.join_bins(busiest.history) if is_full else None
+            self._still_score = stillness.compute_still_score(history) if history else None
+        if not len(features := np.concatenate(streams)):
+            return CsiRow(self._step_time, None)
+        return CsiRow(self._step_time, features.mean(axis=0), self._still_score)

@@ -1,0 +1,1 @@
+"""One parser for each capture format. `simulation.csi.writers` shares their layouts."""

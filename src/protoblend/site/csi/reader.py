@@ -1,0 +1,172 @@
+"""Opens a capture, checks its format and reads its packets."""
+
+import collections
+import contextlib
+import io
+import itertools
+import os
+import re
+import socket
+import time
+import urllib.parse
+from collections.abc import Iterator
+from typing import BinaryIO, Self, TextIO, cast
+
+from protoblend.csv_input.table import format_raw_csi_message
+from protoblend.site.csi.formats import atheros, esp32, feitcsi, intel5300, nexmon
+from protoblend.site.csi.formats.framing import Chunks, SkipCounts
+from protoblend.site.csi.packets import Packet
+
+_PARSERS = {
+    "esp32": esp32.read_esp32_packets,
+    "nexmon": nexmon.read_nexmon_packets,
+    "intel5300": intel5300.read_intel5300_packets,
+    "atheros": atheros.read_atheros_packets,
+    "feitcsi": feitcsi.read_feitcsi_packets,
+}
+FORMAT_NAMES = tuple(_PARSERS)
+_UNSUPPORTED_FORMATS = {
+    rb"\n\r\r\n": "a pcapng file; convert it with `editcap -F pcap`",
+    rb"....\x15\x03\x15\x20": "a PicoScenes capture, which is not supported",
+    rb"\x1f\x8b\x08|PK\x03\x04": "a compressed file or an archive; extract it first",
+    rb"\x93NUMPY|MATLAB \d|\x89HDF": "a file of arrays; pass its amplitudes to `CsiExtractor`",
+}
+UDP_PREFIX = "udp://"
+CHUNK_SIZE = 1 << 16
+# The input is refused if its format is unknown after this many bytes.
+_MAX_HEAD_SIZE = 1 << 18
+_PCAP_HEADER_SIZE = 24
+
+Source = str | os.PathLike[str] | BinaryIO
+
+
+class PacketReader:
+    """An iterator of packets. `skip_counts` has the number of skipped ones, by reason.
+
+    A `format` of None is detected from the first bytes.
+    """
+
+    def __init__(self, source: Source, format: str | None, transmitter: str | None = None) -> None:
+        if format is not None and format not in _PARSERS:
+            raise ValueError(f"format is {format!r}; expected one of {', '.join(FORMAT_NAMES)}")
+        if transmitter and format == "intel5300":
+            raise ValueError("an intel5300 log names no transmitter, so none can be selected")
+        self.skip_counts: SkipCounts = collections.Counter()
+        self.format, self._transmitter = format, transmitter and parse_mac_address(transmitter)
+        if isinstance(source, str) and source.startswith(UDP_PREFIX):
+            if format not in ("nexmon", None):
+                raise ValueError(f"{source!r} needs the format nexmon, not {format}")
+            self.format = "nexmon"
+            self._packets = self._check_packets(self._receive_datagrams(source))
+        else:
+            self._packets = self._check_packets(self._parse_chunks(_read_chunks(source)))
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Packet:
+        return next(self._packets)
+
+    def format_skip_counts(self) -> str:
+        counts = self.skip_counts.most_common()
+        return ", ".join(f"{count:,} ({reason})" for reason, count in counts) or "none"
+
+    def _check_packets(self, packets: Iterator[Packet]) -> Iterator[Packet]:
+        has_packets = False
+        for packet in packets:
+            if self._transmitter in (None, "", packet.transmitter):
+                has_packets = True
+                yield packet
+            else:
+                self.skip_counts["other transmitter"] += 1
+        if not has_packets:
+            sender = f" from {self._transmitter}" if self._transmitter else ""
+            raise ValueError(
+                f"the input has no {self.format} packet{sender}; "
+                f"skipped packets: {self.format_skip_counts()}"
+            )
+
+    def _parse_chunks(self, chunks: Chunks) -> Iterator[Packet]:
+        head, checked_size, detected_format = b"", 0, None
+        while not detected_format and len(head) < _MAX_HEAD_SIZE and (chunk := next(chunks, b"")):
+            head += chunk
+            if len(head) >= 2 * checked_size:
+                checked_size, detected_format = len(head), detect_format(head, self.format)
+        if checked_size < len(head):
+            detected_format = detect_format(head, self.format)
+        if detected_format is None:
+            raise ValueError(
+                f"the first {len(head):,} bytes of the input have no packet of any known format "
+                f"({', '.join(FORMAT_NAMES)})"
+            )
+        self.format = self.format or detected_format
+        if detected_format != self.format:
+            raise ValueError(f"the input has the format {detected_format}, not {self.format}")
+        yield from _PARSERS[self.format](itertools.chain([head], chunks), self.skip_counts)
+
+    def _receive_datagrams(self, url: str) -> Iterator[Packet]:
+        address = urllib.parse.urlsplit(url)
+        if not address.hostname or not address.port:
+            raise ValueError(f"{url!r} is not udp://ADDRESS:PORT, such as udp://0.0.0.0:5500")
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
+            receiver.bind((address.hostname, address.port))
+            while True:
+                payload = receiver.recv(CHUNK_SIZE)
+                if packet := nexmon.decode_datagram(payload, time.time(), self.skip_counts):
+                    yield packet
+
+
+def read_packets(source: Source, format: str, transmitter: str | None = None) -> PacketReader:
+    """Read a capture from a path, a binary file or, for nexmon, `udp://ADDRESS:PORT`.
+
+    With `transmitter`, a MAC address, the packets of all others are skipped. So is a cut or corrupt
+    packet. Raises `ValueError` if the input has another format, or ends without a valid packet.
+    """
+    return PacketReader(source, format, transmitter)
+
+
+def detect_format(head: bytes, expected_format: str | None = None) -> str | None:
+    """Return the format of the input that starts with `head`.
+
+    Raises `ValueError` for a known format that is not supported.
+    """
+    for pattern, description in _UNSUPPORTED_FORMATS.items():
+        if re.match(pattern, head, re.DOTALL):
+            raise ValueError(f"the input is {description}")
+    if head[:4] in nexmon.PCAP_MAGICS:
+        return "nexmon" if len(head) >= _PCAP_HEADER_SIZE else None
+    if b"\0" not in head:
+        # Each binary format has zeros in its headers.
+        return "esp32" if esp32.MARKER in head else None
+    for name in sorted(_PARSERS, key=lambda name: name != expected_format):
+        if name != "nexmon" and next(_PARSERS[name](iter([head]), collections.Counter()), None):
+            return name
+    return None
+
+
+def refuse_binary_capture(stream: TextIO) -> None:
+    """Raise `ValueError` if `stream`, which was opened as CSV, starts with packets."""
+    head, name = cast(io.BufferedReader, stream.buffer).peek(), None
+    with contextlib.suppress(ValueError):
+        name = detect_format(head) if b"\0" in head else None
+    if name:
+        raise ValueError(format_raw_csi_message(name))
+
+
+def parse_mac_address(text: str) -> str:
+    if not re.fullmatch(r"([0-9a-f]{2}[:-]){5}[0-9a-f]{2}", text.lower()):
+        raise ValueError(
+            f"transmitter is {text!r}; expected a MAC address such as 02:00:00:ab:cd:ef"
+        )
+    return text.lower().replace("-", ":")
+
+
+def _read_chunks(source: Source) -> Chunks:
+    """Yield whatever bytes have arrived."""
+    if isinstance(source, str | os.PathLike):
+        with open(source, "rb") as file:
+            yield from _read_chunks(file)
+    else:
+        read_chunk = getattr(source, "read1", source.read)
+        while chunk := read_chunk(CHUNK_SIZE):
+            yield chunk

@@ -1,0 +1,162 @@
+import functools
+import io
+import math
+
+import numpy as np
+import pytest
+
+from protoblend import CsiExtractor, read_packets
+from protoblend.simulation.csi.room import Period, Room
+from protoblend.simulation.csi.writers import generate_capture
+from protoblend.site.csi import dating
+from protoblend.site.csi.packets import Packet
+from protoblend.site.csi.reader import FORMAT_NAMES
+from protoblend.site.csi.stillness import PRESENCE_THRESHOLD, StillnessTracker
+
+MOTION_INDEX = CsiExtractor.feature_names.index("csi1_motion_320ms")
+
+
+@functools.cache
+def generate_packets(walking_count=2, still_count=0, seconds=30, rate=100):
+    periods = [Period(seconds, walking_count, still_count)]
+    channels = Room(packets_per_second=rate).generate_channels(periods, (1, 56), 20)
+    return [Packet(time, np.abs(channel).astype(np.float32), "a") for time, channel in channels]
+
+
+def extract_rows(packets):
+    return list(CsiExtractor().extract_rows(packets))
+
+
+def compute_mean_features(packets):
+    return np.mean([row.features for row in extract_rows(packets)], axis=0)
+
+
+def test_motion_rises_with_the_count_alike_on_all_hardware():
+    def measure_motion(name, count):
+        capture = b"".join(generate_capture(name, Room(), [Period(20, count)]))
+        return compute_mean_features(read_packets(io.BytesIO(capture), name))[MOTION_INDEX]
+
+    levels = np.array([[measure_motion(name, x) for name in FORMAT_NAMES] for x in (0, 1, 6)])
+    assert (levels[:-1].max(axis=1) < levels[1:].min(axis=1)).all()
+
+
+def add_junk_subcarriers(packet):
+    return packet._replace(amplitudes=np.c_[packet.amplitudes, np.float32([[0, 0, 3e4, 1]])])
+
+
+def scale_packet(packet, factor):
+    return packet._replace(amplitudes=packet.amplitudes * np.float32(factor))
+
+
+CHANGES = {
+    "gain": lambda packets, rng: [scale_packet(x, 2.0 ** rng.integers(-3, 4)) for x in packets],
+    "unused subcarriers": lambda packets, rng: map(add_junk_subcarriers, packets),
+    "rate": lambda packets, rng: packets[::4],
+    "loss": lambda packets, rng: [x for x in packets if rng.random() < 0.5],
+    "duplicates": lambda packets, rng: [x for x in packets for _ in range(2)],
+    "foreign packets": lambda packets, rng: [
+        scale_packet(x, rng.random(56))._replace(transmitter="b") if rng.random() < 0.3 else x
+        for x in packets
+    ],
+    "corrupt values": lambda packets, rng: [
+        scale_packet(x, 3 * rng.random(56)) if index % 37 == 9 else x
+        for index, x in enumerate(packets)
+    ],
+    "corrupt times": lambda packets, rng: [
+        x._replace(time=rng.uniform(-4000, 4000)) if index % 99 == 9 else x
+        for index, x in enumerate(packets)
+    ],
+}
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_the_features_ignore(name):
+    packets = generate_packets()
+    changed = CHANGES[name](packets, np.random.default_rng(0))
+    differences = np.abs(compute_mean_features(changed) - compute_mean_features(packets))
+    assert differences[:9].max() < 0.012
+    assert differences.max() < 0.07
+
+
+@pytest.mark.parametrize("rate", [0.3, 2, 10, 15])
+def test_too_few_packets_give_a_status_and_no_features(rate):
+    rows = extract_rows(generate_packets(rate=rate))
+    assert {(row.status, row.features) for row in rows} == {("few_packets", None)}
+
+
+def test_a_sensor_that_repeats_one_packet_gives_no_features():
+    packets = generate_packets()
+    rows = extract_rows(x._replace(amplitudes=packets[0].amplitudes) for x in packets)
+    assert {row.status for row in rows} == {"few_packets"}
+
+
+@pytest.mark.parametrize("step", [-30, 86_400])
+def test_no_window_spans_a_jump_of_the_clock(step):
+    later = [x._replace(time=x.time + 30 + step) for x in generate_packets(0)]
+    rows = [row for row in extract_rows(generate_packets() + later) if row.status == "ok"]
+    expected = extract_rows(generate_packets()) + extract_rows(later)
+    assert np.allclose([np.r_[x[0], x[1]] for x in rows], [np.r_[x[0], x[1]] for x in expected])
+
+
+def test_amplitudes_of_other_hardware_give_the_same_rows():
+    extractor, packets = CsiExtractor(), generate_packets()
+    rows = [row for x in packets for row in extractor.add_amplitudes(x.time, x.amplitudes[0] * 1j)]
+    assert np.allclose([row.features for row in rows], [x.features for x in extract_rows(packets)])
+
+
+@pytest.mark.parametrize(
+    ("time", "amplitudes", "message"),
+    [
+        (0, np.ones((30, 3)), "at least 12 subcarriers"),
+        (0, -np.ones(30), "not decibels"),
+        (0, np.full(30, np.nan), "expected finite"),
+        (math.nan, np.ones(30), "time is nan"),
+    ],
+)
+def test_invalid_amplitudes_are_refused(time, amplitudes, message):
+    with pytest.raises(ValueError, match=message):
+        CsiExtractor().add_amplitudes(time, amplitudes)
+
+
+def test_a_breathing_person_has_a_higher_still_score_than_the_empty_room():
+    empty, still = (extract_rows(generate_packets(0, count, 100, 25)) for count in (0, 1))
+    assert still[40].still_score is None
+    assert empty[-1].still_score < PRESENCE_THRESHOLD < still[-1].still_score
+
+
+def test_a_count_is_held_in_the_interval_until_the_room_is_quiet():
+    tracker = StillnessTracker()
+    assert tracker.assess_count(7, None) is None
+    assert {tracker.assess_count(0, 0.1) for _ in range(48)} == {("maybe_still", 7)}
+    assert {tracker.assess_count(0, 2.0) for _ in range(500)} == {("maybe_still", 7)}
+    assert tracker.assess_count(0, 0.1) == ("no_motion", 1)
+    assert tracker.assess_count(0, 2.0) == ("maybe_still", 1)
+
+
+def test_only_rows_that_arrive_live_get_the_time_of_arrival(monkeypatch):
+    class Clock:
+        now = 0
+
+        def time(self):
+            return 1.8e9 + self.now
+
+        def monotonic(self):
+            return self.now
+
+    def deliver_packets():
+        for packet in generate_packets():
+            # The first 15 s have waited in a buffer.
+            Clock.now = max(packet.time, 15)
+            yield packet
+
+    monkeypatch.setattr(dating, "time", Clock())
+    times = [row.time - 1.8e9 for row in dating.extract_dated_rows(deliver_packets(), is_live=True)]
+    assert np.isnan(times[:4]).all()
+    assert np.allclose(times[5:], range(18, 30, 2), atol=0.1)
+
+
+def test_a_start_time_does_not_date_rows_after_a_restart():
+    rows = dating.extract_dated_rows(iter(2 * generate_packets()), 1.8e9)
+    assert next(rows).time == 1.8e9 + 8
+    with pytest.raises(ValueError, match="restarts 28 s into the capture"):
+        list(rows)
