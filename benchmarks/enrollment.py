@@ -1,4 +1,4 @@
-"""Enrolls and lists a large fleet on a local cluster, while a site probes the node's latency.
+"""Enrolls, configures and lists a large fleet, while a site probes the node's latency.
 
 python benchmarks/enrollment.py --sites 1000000
 """
@@ -57,6 +57,15 @@ async def measure_commands(local: LocalCluster, site_count: int) -> None:
         ["sites", "enroll", "--file", str(path)],
         ["sites", "list"],
         ["sites", "list", "--room-type", "room-1", "--hardware", "ap-1"],
+        ["sites", "list", "--health"],
+        ["sites", "list", "--health", "--json"],
+        ["sites", "configure", "site-1", "--tag", "room_type=room-2"],
+        ["sites", "configure", "--room-type", "room-1", "--percent", "10", "--mode", "shadow"],
+        ["sites", "configure", "--percent", "100", "--capacity", "12"],
+        ["sites", "configure", "--file", str(path), "--mode", "sharing"],
+        ["sites", "join-token", "create", "--uses", "10"],
+        ["sites", "join-token", "list"],
+        ["spaces", "list"],
         ["sites", "revoke", "site-1"],
         ["secrets", "rotate", "sites"],
     ):
@@ -67,7 +76,7 @@ async def measure_commands(local: LocalCluster, site_count: int) -> None:
         latencies.sort()
         resident_pages = Path(f"/proc/{local.get_pid('node1')}/statm").read_text().split()[1]
         print(
-            " ".join(arguments[:3]),
+            " ".join(item for item in arguments[:5] if "/" not in item),
             f"{time.monotonic() - start_time:.1f}",
             len(output.splitlines()),
             f"{1000 * latencies[int(0.99 * len(latencies))]:.0f}",

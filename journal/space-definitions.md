@@ -68,3 +68,19 @@ cannot be inverted allows no test: its site has no blend for one round after the
 | Other names under `create_encoder` with another dimension or seed | Fixed. Only the default encoder was known to be untrained, so unrelated columns were blended by position. The form of the weights now decides |
 | A `Site` without `feature_names` | Refusing it was built and dropped, because every program written for 0.2.0 would stop. A space for nameless sites would cut them off from agents with the same columns, and still mix two nameless orders. It was [built later](bugs/bug-column-order-without-names.md) |
 | A new device in a cohort of 0.2.0 with other names | Not changed. It could try the cohort's space and test the blend, but a device with unrelated features would first enter that cohort's blends. Having no peers is the safer failure |
+
+## Replacing a definition
+
+The first definition was final, so one faulty site kept a space for good. Nodes do not interpret a definition, and
+an admin cannot type one. So the admin names a site, and that site's next proposal is the replacement.
+
+| Option | Decision |
+|---|---|
+| Delete the definition, and let the next proposal win | Not built. The faulty site may be first again. Also, a site proposes the definition that it has adopted, so that a restore keeps its column order |
+| Replace it whenever its site is revoked | Not built. A thousand sites may have adopted it, and one stray device would then move them all |
+| **Replace it at once only if no second site has received it** | Chosen. It costs one more log entry for each definition, when the second site asks |
+| **An admin names a site, and the change waits for the close** | Chosen. An immediate change would put two meanings into one round's space |
+
+A site asks again when `definition_revision` changes, which it reads with the open round. A restore already
+made sites ask again, so both use one version tuple. A running site of 0.3.1 does not ask again, and uploads
+under the old definition until it restarts.

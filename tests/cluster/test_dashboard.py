@@ -270,6 +270,17 @@ def test_each_problem_is_listed_in_its_category(api, page):
     expect(page.get_by_role("button", name="Next")).to_be_disabled()
 
 
+def test_the_health_table_pages_through_every_site_and_filters_pending_ones(api, page):
+    rows = page.locator("#site-health tbody tr")
+    expect(rows).to_have_count(10)
+    page.get_by_role("button", name="More sites").click()
+    cells = ["helped", "bus intel-ax200", "ok", "0.60", "0.25", "shadow", "\N{EN DASH}"]
+    expected = [*cells, "\N{EN DASH}", "1", "\N{EN DASH}"]
+    expect(rows.filter(has_text="helped").locator("td")).to_have_text(expected)
+    page.get_by_role("button", name="Only pending settings").click()
+    expect(rows.locator("td:first-child")).to_have_text(["silent-00"])
+
+
 def test_an_explanation_shows_peers_or_the_reason_for_none(admin_page):
     page, explanation = admin_page, admin_page.locator("#explanation")
     page.locator("#sites").get_by_role("button", name="huge").click()

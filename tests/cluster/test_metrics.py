@@ -1,5 +1,6 @@
 """Metrics and probes of real nodes, and the alert rules and documentation that name them."""
 
+import json
 import re
 import signal
 import time
@@ -113,6 +114,14 @@ async def test_every_selector_of_an_alert_rule_matches_a_series(api):
         assert series, name
         if label not in ("", "job"):
             assert set(alternatives.split("|")) <= {labels[label] for labels in series}
+
+
+def test_every_metric_of_the_grafana_dashboard_is_documented():
+    panels = json.loads((ROOT / "deploy/grafana.json").read_text())["panels"]
+    queries = " ".join(target["expr"] for panel in panels for target in panel["targets"])
+    names = set(re.findall(r"(protoblend_\w+?)(?:_bucket)?{", queries))
+    assert len(names) > 10
+    assert names <= set(re.findall(r"protoblend_\w+", (ROOT / "docs/monitoring.md").read_text()))
 
 
 async def test_the_etcd_members_alone_are_no_quorum(three_node_cluster, api):

@@ -30,6 +30,7 @@ def test_site_exports_load_no_server_dependency():
 def test_type_checkers_see_the_same_exports():
     tree = ast.parse(Path(protoblend.__file__).read_text())
     declared = {node.asname for node in ast.walk(tree) if isinstance(node, ast.alias)} - {None}
+    declared.remove("__version__")
     assert declared == set(protoblend.__all__)
     assert all(callable(getattr(protoblend, name)) for name in declared)
 

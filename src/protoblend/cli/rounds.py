@@ -143,7 +143,7 @@ def replay_round(
         Literal["peer", "fedapa", "fedproto"] | None, typer.Option(help="Default: the round's.")
     ] = None,
     parameters: ParametersOption = None,
-    sample: Annotated[int, typer.Option(min=1, metavar="N", help="Compare N sites.")] = 400,
+    sample: Annotated[int, typer.Option(min=1, metavar="N", help="Compare N sites.")] = 100,
     as_json: JsonOption = False,
 ) -> None:
     """Recompute a round here with other settings, and show whose peers and classes would change."""
