@@ -37,6 +37,9 @@ class ScriptedIngest:
         batcher = UploadBatcher(node.follower, node.replicator, lambda: 0)
         self._ingest = Ingest(node.follower, node.archive, node.reader, batcher, None, Metrics())
 
+    def get_receipt(self, site_id, round_number):
+        return _send_call(self._ingest.get_receipt, site_id, messages.GetReceipt(round_number, 1))
+
     def put_upload(self, site_id, content, sequence=1, round_number=None):
         """Return the future reply to an upload, by default to the open round."""
         query = messages.PutUpload(round_number or self._follower.state.round, sequence, content)

@@ -231,7 +231,9 @@ class Ingest:
         state = self._follower.state
         if (receipts := state.get_unsealed_receipts(round_number)) is not None:
             step(receipts.get_site_receipts(call.site_id))
-        elif not 1 <= round_number <= state.round:
+        elif not 1 <= round_number <= state.round or state.is_known_absent(
+            call.site_id, round_number
+        ):
             step({})
         else:
             self._waits.run_after(

@@ -300,3 +300,17 @@ async def test_references_keep_no_manifest_beyond_the_base_of_the_oldest_receipt
         base_round = stored_round - stored_round % ROUNDS_PER_DELTA_BASE
         assert min(state.closed_rounds) - base_round <= ROUNDS_PER_DELTA_BASE
     assert len(payload_rounds) < 40
+
+
+async def test_a_round_that_a_site_has_missed_is_answered_without_its_manifest(cluster):
+    await cluster.close_round()
+    await cluster.maintain_disks()
+    node = cluster.nodes["a"]
+    assert not node.follower.state.unsealed_rounds
+    node.archive.get_receipts = get_receipts = AsyncMock(wraps=node.archive.get_receipts)
+    assert (await cluster.ingest.get_receipt("s", 2)).code == ErrorCode.RECEIPT_NOT_FOUND
+    get_receipts.assert_not_called()
+    assert (await cluster.ingest.get_receipt("s", 1)).digest == CONTENT.digest
+    for _ in range(3):
+        await cluster.close_round()
+    assert (await cluster.ingest.get_receipt("s", 2)).code == ErrorCode.RECEIPT_EXPIRED

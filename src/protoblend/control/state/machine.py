@@ -176,6 +176,14 @@ class ClusterState(Registry, kw_only=True):
             return self.open_round
         return self.unsealed_rounds.get(round_number)
 
+    def is_known_absent(self, site_id: str, round_number: int) -> bool:
+        """Return whether the state shows, without the manifest, that a round lacks the site.
+
+        That covers the rounds which a site has missed since it went offline.
+        """
+        latest_round = self.latest_rounds.get(site_id, round_number)
+        return latest_round < round_number and round_number in self.closed_rounds
+
     def classify_upload(
         self, site_id: str, sequence: int, digest: bytes, space_key: str
     ) -> UploadOutcome:

@@ -122,7 +122,10 @@ class SiteRows(RowBuffer):
 
     @property
     def rows(self) -> Rows:
-        """A writable view, which is valid until the next site gets an index."""
+        """A writable view, which is valid until the next site gets an index.
+
+        It may reallocate the table, so only the thread that applies the log may call this.
+        """
         return self.allocate_rows(len(self.names.sites.values))
 
     def read_site(self, site_id: str) -> tuple[Any, ...]:
