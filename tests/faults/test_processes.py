@@ -17,7 +17,11 @@ from tests.support.faults.scenarios import create_matrix, verify_recovery
         PROCESS_FAULTS,
         ("leader", "follower"),
         MOMENTS,
-        quick=["3-kill-leader-at-close", "3-pause-leader-before-close"],
+        quick=[
+            "3-kill-leader-at-close",
+            "3-pause-leader-before-close",
+            "3-pause-storage-leader-before-close",
+        ],
     )
     + create_matrix([5], ("kill", "pause"), ("leader", "follower"), MOMENTS)
     + create_matrix([5], ("restart", "kill-etcd", "pause-etcd"), ["leader"], ["at-close"]),
@@ -52,7 +56,7 @@ async def test_majority_fails(create_cluster, node_count, fault, moment):
 @pytest.mark.parametrize(
     ("node_count", "fault", "moment"),
     create_matrix((3, 5), ("kill", "kill-etcd"), MOMENTS)
-    + create_matrix([3], ["kill-front-ends"], MOMENTS),
+    + create_matrix([3], ["kill-front-ends", "kill-storage"], MOMENTS),
 )
 async def test_every_node_fails(create_cluster, node_count, fault, moment):
     cluster = await create_cluster(node_count)

@@ -23,11 +23,12 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.uploads import compute_digest, create_upload, encode_canonical
-from protoblend.replication.replica import Replica, StoreRequest
+from protoblend.replication.disk import StoreRequest
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier, read_segment_range
 from protoblend.replication.voters import Membership, Voter
 from protoblend.storage.segments import SegmentKey, SegmentStore
+from tests.support.replicas import create_replica
 
 
 class Gate:
@@ -109,9 +110,7 @@ class ScriptedNode:
         self.is_reachable = True
         self._cluster = cluster
         self.store = SegmentStore(directory)
-        self.replica = Replica(
-            address.name, self.store, 0, lambda: address.name, is_cache=address.role == "worker"
-        )
+        self.replica = create_replica(address.name, self.store, is_cache=address.role == "worker")
         self.replicator = Replicator(self.replica, cluster, self._list_live_nodes)
         self.follower = LogFollower(cluster.log, self.replicator, lambda: 0, AsyncMock())
         self.reader = RecordReader(self.follower, self.replicator)
@@ -122,8 +121,8 @@ class ScriptedNode:
 
     def clear_upload_cache(self):
         for _ in range(2):
-            self.replica.uploads.expire_caches(round_seconds=0)
-        self.replica.uploads.expire_caches(round_seconds=600)
+            self.replica.disk.uploads.expire_caches(round_seconds=0)
+        self.replica.disk.uploads.expire_caches(round_seconds=600)
 
     def get_path(self, kind, number):
         return self.directory / f"{number}.{kind}"
@@ -178,7 +177,9 @@ class ScriptedCluster:
             return await node.replica.serve_records(request)
         if method == "read-segment":
             return await read_segment_range(node.replica, request)
-        return await node.replica.store_records(msgspec.msgpack.decode(request, type=StoreRequest))
+        return await node.replica.store_records(
+            msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=StoreRequest)
+        )
 
     async def commit_uploads(self, site_ids, holders="abc", sequence=1):
         """Store an upload of each site on `holders`, commit them, and return their digests."""
@@ -207,7 +208,7 @@ class ScriptedCluster:
         await self.nodes["a"].checkpointer.maintain_log()
         for node in self.nodes.values():
             # A write returns with a majority, and a repair would repeat the last node's write.
-            while node.replica._queues:
+            while node.replica.disk._queues:
                 await asyncio.sleep(0.001)
             await node.repairer.repair()
             await delete_expired_segments(node.replica, node.follower.state)

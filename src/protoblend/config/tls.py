@@ -2,6 +2,7 @@
 
 import contextlib
 import ssl
+from typing import Any
 
 from cryptography import x509
 
@@ -23,14 +24,22 @@ class NodeTls:
             KeyPairContext(self.node_server, *map(bundle.resolve_path, names), keeps_context=True),
             KeyPairContext(self.node_client, *map(bundle.resolve_path, names), keeps_context=True),
         ]
+        # Rises whenever the node's key is replaced.
+        self.node_key_version = 0
         self._bundle = bundle
         self._read_certificates()
 
     def reload_changed_files(self) -> None:
         """Raises `ConfigError`, and keeps the old certificate, if a new one is unusable."""
         for key_pair in self._key_pairs:
-            key_pair.reload_changed_files()
+            if key_pair.reload_changed_files() and key_pair.context is self.node_client:
+                self.node_key_version += 1
         self._read_certificates()
+
+    def accepts_certificate(self, certificate: dict[str, Any] | None) -> bool:
+        """Return whether a verified caller's `certificate` has the required generation."""
+        names = (certificate or {}).get("subjectAltName", ())
+        return self.generation is None or ("DNS", self.generation) in names
 
     def _read_certificates(self) -> None:
         generations = read_generations(self._bundle)

@@ -13,7 +13,7 @@ import ssl
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, Self, cast
+from typing import Any, NamedTuple, Self, TypeVar, cast
 from urllib.parse import urlsplit
 
 import httptools
@@ -21,6 +21,9 @@ import httptools
 from protoblend.protocol.errors import UnavailableError
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import spawn_task
+
+# An asyncio protocol with a `close` method.
+_Protocol = TypeVar("_Protocol", bound=Any)
 
 _IDLE_TIMEOUT_SECONDS = 60.0
 _ADDRESS_CACHE_SECONDS = 10.0
@@ -36,7 +39,7 @@ class HttpResponse(NamedTuple):
     body: bytes
 
 
-class _Endpoint(NamedTuple):
+class Endpoint(NamedTuple):
     host: str
     port: int
     # The name that the server's certificate must have.
@@ -117,7 +120,7 @@ class HttpClient:
         self._context = context
         self._get_server_name = get_server_name
         # The most recently used connection is last.
-        self._idle_connections: dict[_Endpoint, list[_Connection]] = {}
+        self._idle_connections: dict[Endpoint, list[_Connection]] = {}
         self._lookups: dict[str, tuple[float, asyncio.Task[list[str]]]] = {}
         self._expiry_time = 0.0
 
@@ -136,9 +139,11 @@ class HttpClient:
             self._expiry_time = now + _IDLE_TIMEOUT_SECONDS / 4
             self._close_idle_connections(now - _IDLE_TIMEOUT_SECONDS)
         host, port, target = _parse_url(url)
-        endpoint = _Endpoint(host, port, self._get_server_name() or host)
+        endpoint = Endpoint(host, port, self._get_server_name() or host)
         connection = self._take_idle_connection(endpoint)
-        connection = connection or await self._open_connection(endpoint, timeout_seconds)
+        connection = connection or await self.open_connection(
+            _Connection, endpoint, timeout_seconds
+        )
         if body is None:
             head = b"GET %b\r\n" % target
         else:
@@ -159,7 +164,7 @@ class HttpClient:
         self._idle_connections.setdefault(endpoint, []).append(connection)
         return outcome
 
-    def _take_idle_connection(self, endpoint: _Endpoint) -> _Connection | None:
+    def _take_idle_connection(self, endpoint: Endpoint) -> _Connection | None:
         connections = self._idle_connections.get(endpoint)
         while connections:
             if (connection := connections.pop()).is_open:
@@ -173,7 +178,14 @@ class HttpClient:
             if not connections:
                 del self._idle_connections[endpoint]
 
-    async def _open_connection(self, endpoint: _Endpoint, timeout_seconds: float) -> _Connection:
+    async def open_connection(
+        self,
+        create_protocol: Callable[[], _Protocol],
+        endpoint: Endpoint,
+        timeout_seconds: float,
+        preamble: bytes = b"",
+    ) -> _Protocol:
+        """`preamble` is sent before the TLS handshake. Raises `UnavailableError`."""
         loop = asyncio.get_running_loop()
         deadline, connections, is_awaited = loop.time() + timeout_seconds, [], True
 
@@ -181,11 +193,11 @@ class HttpClient:
             try:
                 async with asyncio.timeout_at(deadline):
                     _, connection = await loop.create_connection(
-                        _Connection,
+                        create_protocol,
                         # On a timeout, aiofastnet closes a socket that it has created, while the
                         # transport still uses it.
                         # See journal/bugs/bug-node-ends-without-message.md.
-                        sock=await _connect_socket(address, endpoint.port),
+                        sock=await _connect_socket(address, endpoint.port, preamble),
                         ssl=self._context,
                         server_hostname=endpoint.server_name.rstrip("."),
                         # This timer keeps an abandoned handshake in memory, by default for 60 s.
@@ -220,13 +232,15 @@ class HttpClient:
         return self._lookups[host][1]
 
 
-async def _connect_socket(address: str, port: int) -> socket.socket:
+async def _connect_socket(address: str, port: int, preamble: bytes) -> socket.socket:
     family = socket.AF_INET6 if ":" in address else socket.AF_INET
     # A transport sets TCP_NODELAY only if the socket names its protocol.
     tcp_socket = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
     try:
         tcp_socket.setblocking(False)
         await asyncio.get_running_loop().sock_connect(tcp_socket, (address, port))
+        if preamble:
+            tcp_socket.send(preamble)
     except BaseException:
         tcp_socket.close()
         raise

@@ -1,19 +1,24 @@
-"""Quorum writes, and reads that fetch what the local disk lacks."""
+"""Writes records to a quorum, and reads them from the local disk or else from other nodes."""
 
 import asyncio
 import collections
-import contextlib
 import random
 import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 
-import msgspec
-
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import DeltaBase
+from protoblend.replication.disk import (
+    READ_TIMEOUT_SECONDS,
+    ReadRequest,
+    SegmentDisk,
+    StoreRequest,
+    StoreResponse,
+)
 from protoblend.replication.node_client import NodeClient
-from protoblend.replication.replica import ReadRequest, Replica, StoreRequest, StoreResponse
+from protoblend.replication.quorum import WRITE_TIMEOUT_SECONDS, QuorumWriter, WriteToQuorum
+from protoblend.replication.replica import Replica
 from protoblend.replication.source_load import SourceLoad
 from protoblend.replication.voters import Membership
 from protoblend.runtime.hedging import call_hedged
@@ -30,21 +35,11 @@ from protoblend.storage.segments import SegmentKey, SegmentKind
 from protoblend.storage.uploads import PayloadReference
 
 MAX_RECORDS_PER_READ = 256
-_WRITE_TIMEOUT_SECONDS = 5.0
-_READ_TIMEOUT_SECONDS = 30.0
-_LOCAL_READ_TIMEOUT_SECONDS = 10.0
-_STALL_CHECK_INTERVAL_SECONDS = 0.25
-# Once a quorum has answered a write, the other nodes get this long to confirm its references.
-_CONFIRMATION_TIMEOUT_SECONDS = 0.1
 _READ_HEDGE_DELAY_SECONDS = 0.3
 # Hedging a large read doubles the work of nodes that are only busy.
 _READ_HEDGE_DELAY_SECONDS_PER_RECORD = 0.003
 # A read from a live node is hedged only after this multiple of the next node's latency.
 _READ_HEDGE_LATENCY_FACTOR = 3.0
-# A node that falls further behind is skipped, and repairs itself later.
-_MAX_WRITES_IN_FLIGHT_PER_NODE = 32
-# Each write to a silent node opens a connection and holds it until the timeout.
-_MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE = 4
 
 
 class MissingRecordsError(UnavailableError):
@@ -68,12 +63,19 @@ class MissingRecordsError(UnavailableError):
 
 class Replicator:
     def __init__(
-        self, replica: Replica, client: NodeClient, list_live_nodes: Callable[[], list[NodeAddress]]
+        self,
+        replica: Replica,
+        client: NodeClient,
+        list_live_nodes: Callable[[], list[NodeAddress]],
+        choose_upload_writer: Callable[[], WriteToQuorum] | None = None,
     ) -> None:
+        """Without `choose_upload_writer`, uploads are written as manifests are."""
         self.replica = replica
         self._client = client
         self._list_live_nodes = list_live_nodes
-        self._write_counts: collections.Counter[str] = collections.Counter()
+        writer = QuorumWriter(replica.node_name, replica.store_records, self._send_records)
+        self.write_over_http: WriteToQuorum = writer.write
+        self._choose_upload_writer = choose_upload_writer or (lambda: writer.write)
         self._source_loads = collections.defaultdict[str, SourceLoad](SourceLoad)
 
     async def write(
@@ -88,42 +90,9 @@ class Replicator:
         Return those of `references` that no quorum has confirmed, each with the disks that have.
         """
         request = StoreRequest(key, records, list(references))
-        addresses = {name: voter.address for name, voter in membership.all_voters.items()}
-        addresses.pop(self.replica.node_name, None)
-        encoded = msgspec.msgpack.encode(request)
-        pending = {spawn_task(self.replica.store_records(request))}
-        pending |= {
-            spawn_task(self._send_records(address, encoded)) for address in addresses.values()
-        }
-        disk_ids: set[str] = set()
-        failures: list[ProblemError] = []
-        denials: dict[PayloadReference, set[str]] = collections.defaultdict(set)
-        unconfirmed: dict[PayloadReference, set[str]] = {}
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS) as timeout:
-                while pending and (unconfirmed or not membership.has_quorum(disk_ids)):
-                    if membership.has_quorum(disk_ids):
-                        now = asyncio.get_running_loop().time()
-                        timeout.reschedule(now + _CONFIRMATION_TIMEOUT_SECONDS)
-                    done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                    for response in _collect_responses(done, failures):
-                        disk_ids.add(response.disk_id or "")
-                        absent = response.absent_references
-                        for reference in absent if response.is_verified else request.references:
-                            denials[reference].add(response.disk_id or "")
-                    unconfirmed = {
-                        reference: disk_ids - denying_ids
-                        for reference, denying_ids in denials.items()
-                        if not membership.has_quorum(disk_ids - denying_ids)
-                    }
-        if not membership.has_quorum(disk_ids):
-            is_full = any(failure.code is ErrorCode.DISK_FULL for failure in failures)
-            causes = "; ".join(failure.detail for failure in failures) or "timeout"
-            raise ProblemError(
-                ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE,
-                f"a majority of aggregators did not store the data ({causes})",
-            )
-        return unconfirmed
+        live_names = [node.name for node in self._list_live_nodes()]
+        write = self._choose_upload_writer() if key.kind == "uploads" else self.write_over_http
+        return await write(request, membership, live_names)
 
     async def write_payload(
         self, key: SegmentKey, chunks: Iterable[bytes], membership: Membership
@@ -151,17 +120,9 @@ class Replicator:
         That is a `MissingRecordsError` only if the local disk was read and lacks the records.
         With `retain`, a worker stores the uploads that it fetches.
         """
-        records = self.replica.uploads.get_cached_payloads(digests) if uses_cache else {}
-        if not (missing := [digest for digest in digests if digest not in records]):
-            return records
-        local_failure = None
         # A disk that hangs or fails must not block data that other nodes hold.
-        try:
-            if not self.replica.is_cache_miss(key, missing):
-                records |= await self._read_local_records(key, missing)
-        except UnavailableError as error:
-            local_failure = error
-        for batch in split_digests([digest for digest in missing if digest not in records]):
+        records, local_failure = await self._read_local_records(key, digests, uses_cache)
+        for batch in split_digests([digest for digest in digests if digest not in records]):
             try:
                 fetched = await self.fetch_any_copy(key, batch, uses_cache=uses_cache)
             except MissingRecordsError as error:
@@ -201,7 +162,10 @@ class Replicator:
                 raise
             failure = error
         records = failure.found_records
-        records |= await self._read_local_records(copy_key, list(failure.digests))
+        local_records, local_failure = await self._read_local_records(copy_key, failure.digests)
+        if local_failure:
+            raise local_failure
+        records |= local_records
         try:
             if missing := failure.digests - records.keys():
                 records |= await self.fetch(copy_key, list(missing))
@@ -267,54 +231,25 @@ class Replicator:
     async def _request_records(self, address: NodeAddress, request: ReadRequest) -> list[bytes]:
         with self._source_loads[address.name].time_request():
             return await self._client.call(
-                address, "read-records", request, list[bytes], _READ_TIMEOUT_SECONDS
+                address, "read-records", request, list[bytes], READ_TIMEOUT_SECONDS
             )
 
     async def _read_local_records(
-        self, key: SegmentKey, digests: list[bytes]
-    ) -> dict[bytes, bytes]:
-        """Raises `UnavailableError` if the disk is stalled and another aggregator is live."""
-        read = spawn_task(self.replica.read_records(key, digests))
-        deadline = time.monotonic() + _LOCAL_READ_TIMEOUT_SECONDS
+        self, key: SegmentKey, digests: Collection[bytes], uses_cache: bool = False
+    ) -> tuple[dict[bytes, bytes], UnavailableError | None]:
+        request = ReadRequest(key, list(digests), uses_cache)
+        has_other_holder = any(node.role == "aggregator" for node in self._list_live_nodes())
         try:
-            while not read.done():
-                if (self.replica.is_stalled() or time.monotonic() > deadline) and any(
-                    node.role == "aggregator" for node in self._list_live_nodes()
-                ):
-                    raise UnavailableError(f"the disk of node {self.replica.node_name} is stalled")
-                await asyncio.wait([read], timeout=_STALL_CHECK_INTERVAL_SECONDS)
-            return read.result()
-        finally:
-            read.cancel()
+            disk = self.replica.get_disk(key.kind)
+            records, reason = await disk.call(SegmentDisk.read_available, request, has_other_holder)
+        except UnavailableError as error:
+            records, reason = {}, error.detail
+        return records, UnavailableError(reason) if reason else None
 
-    async def _send_records(self, address: NodeAddress, request: bytes) -> StoreResponse:
-        write_count = self._write_counts[address.name]
-        if write_count >= _MAX_WRITES_IN_FLIGHT_PER_NODE or (
-            write_count >= _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE
-            and all(node.name != address.name for node in self._list_live_nodes())
-        ):
-            raise UnavailableError(f"node {address.name} is behind on writes")
-        self._write_counts[address.name] += 1
-        try:
-            return await self._client.call(
-                address, "store-records", request, StoreResponse, _WRITE_TIMEOUT_SECONDS
-            )
-        finally:
-            self._write_counts[address.name] -= 1
-
-
-def _collect_responses(
-    tasks: Iterable[asyncio.Task[StoreResponse]], failures: list[ProblemError]
-) -> list[StoreResponse]:
-    """Return the results of the finished `tasks`, and append their errors to `failures`."""
-    responses = []
-    for task in tasks:
-        # Raising the error here would keep the caller's records in a reference cycle.
-        if isinstance(error := task.exception(), ProblemError):
-            failures.append(error)
-        else:
-            responses.append(task.result())
-    return responses
+    async def _send_records(self, address: NodeAddress, request: StoreRequest) -> StoreResponse:
+        return await self._client.call(
+            address, "store-records", request, StoreResponse, WRITE_TIMEOUT_SECONDS
+        )
 
 
 def split_digests(

@@ -12,10 +12,11 @@ import msgspec
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import compute_digest
+from protoblend.replication.disk import StoreRequest
 from protoblend.replication.node_client import NodeClient
-from protoblend.replication.replica import Replica, StoreRequest
+from protoblend.replication.replica import Replica
 from protoblend.storage.records import split_records
-from protoblend.storage.segments import SegmentKey
+from protoblend.storage.segments import SegmentKey, SegmentStore
 
 # Far above the largest upload, and only a few milliseconds of either node's event loop.
 _RANGE_SIZE_BYTES = 4 << 20
@@ -28,8 +29,8 @@ class RangeRequest(msgspec.Struct):
 
 
 async def read_segment_range(replica: Replica, request: RangeRequest) -> bytes:
-    return await replica.run_read(
-        lambda: replica.store.read_range(request.key, request.offset, _RANGE_SIZE_BYTES)
+    return await replica.read_store(
+        request.key.kind, SegmentStore.read_range, request.key, request.offset, _RANGE_SIZE_BYTES
     )
 
 

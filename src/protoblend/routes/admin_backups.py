@@ -15,7 +15,7 @@ from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.protocol.tokens import ADMIN_NAME
-from protoblend.replication.replica import ReadRequest
+from protoblend.replication.disk import ReadRequest
 from protoblend.routes import context
 from protoblend.runtime.tasks import iterate_batches
 from protoblend.serving.access.changes import ChangeCommitter

@@ -16,8 +16,9 @@ from protoblend.delivery.blend_fetcher import BlendKey
 from protoblend.delivery.blend_source import BlendSource
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
+from protoblend.replication.disk import ReadRequest, StoreRequest
 from protoblend.replication.node_client import format_node_path
-from protoblend.replication.replica import ReadRequest, Replica, StoreRequest
+from protoblend.replication.replica import Replica
 from protoblend.replication.segment_copy import RangeRequest, read_segment_range
 from protoblend.reporting.dashboard.activity import Activity
 from protoblend.reporting.dashboard.fleet import Fleet

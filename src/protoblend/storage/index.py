@@ -8,6 +8,7 @@ CRC-32, the header, and the three columns in the machine's byte order. The file'
 
 import array
 import bisect
+import secrets
 import struct
 import time
 import zlib
@@ -39,6 +40,8 @@ class SegmentIndex:
     def __init__(self, version: FileVersion, locations: Locations) -> None:
         # The version of the segment file that this index describes.
         self.version = version
+        # Differs from that of any other index, also after a restart.
+        self.identifier = secrets.token_bytes(8)
         # The Unix time since which every one of these records was written or read from the device.
         self.scan_time = time.time()
         # How much of the segment the index file describes.

@@ -59,6 +59,12 @@ class SegmentKey(NamedTuple):
     number: int
 
 
+class IndexSummary(NamedTuple):
+    # None if the file is absent.
+    identifier: bytes | None
+    scan_age_seconds: float
+
+
 @contextlib.contextmanager
 def suppress_file_damage(errnos: Collection[int] = DAMAGED_FILE_ERRNOS) -> Iterator[None]:
     try:
@@ -231,6 +237,11 @@ class SegmentStore:
         except FileNotFoundError:
             return None
 
+    def summarize_index(self, key: SegmentKey) -> IndexSummary:
+        if (index := self.load_index(key)) is None:
+            return IndexSummary(None, 0.0)
+        return IndexSummary(index.identifier, index.get_scan_age_seconds())
+
     def get_cached_index(self, key: SegmentKey) -> SegmentIndex | None:
         """Return an index that may be outdated. This method does not block."""
         return self._indexes.get(key)
@@ -305,6 +316,12 @@ class SegmentStore:
                 versions[key] = self.get_version(key)
         return versions
 
+    def inspect_segments(
+        self, keys: Iterable[SegmentKey]
+    ) -> tuple[dict[SegmentKey, FileVersion | None], set[SegmentKey]]:
+        """Return the versions of `keys`, and `damaged_keys`."""
+        return self.get_versions(keys), self.damaged_keys.copy()
+
     def list_numbers(self, kind: SegmentKind) -> list[int]:
         # `Path.glob` would report an unreadable directory as empty.
         try:
@@ -329,6 +346,16 @@ class SegmentStore:
                     failures.append(error)
         if failures:
             raise failures[0]
+
+    def limit_cached_uploads(self) -> None:
+        """Delete a worker's oldest uploads, until they take at most half of the available space."""
+        versions = self.get_versions(SegmentKey("uploads", n) for n in self.list_numbers("uploads"))
+        sizes = {key: version[1] for key, version in versions.items() if version}
+        excess_bytes = (sum(sizes.values()) - self.get_free_bytes()) // 2
+        for key, size_bytes in sizes.items():
+            if excess_bytes > 0:
+                self.delete_segment(key)
+                excess_bytes -= size_bytes
 
     def delete_segment(self, key: SegmentKey) -> None:
         try:

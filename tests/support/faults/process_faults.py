@@ -54,5 +54,7 @@ PROCESS_FAULTS = {
         *names, front_ends=False, etcd=False
     ),
     "kill-front-ends": functools.partial(signal_children, "frontend", signal.SIGKILL),
+    "kill-storage": functools.partial(signal_children, "storage", signal.SIGKILL),
+    "pause-storage": functools.partial(signal_children, "storage", signal.SIGSTOP),
     "pause-front-ends": functools.partial(signal_children, "frontend", signal.SIGSTOP),
 }

@@ -12,7 +12,7 @@ from protoblend.control.state.commands import AdmitDisk, ChangeSettings, Confirm
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, ROUNDS_PER_DELTA_BASE
 from protoblend.protocol.uploads import create_upload
-from protoblend.replication.replica import StoreResponse
+from protoblend.replication.disk import StoreResponse
 from protoblend.serving.ipc.messages import ContentRequest, ReceiptReply
 from protoblend.storage import uploads as upload_store
 from protoblend.storage.uploads import get_upload_segment
@@ -233,7 +233,7 @@ async def test_a_payload_that_stalls_on_a_majority_is_stored_again(cluster, monk
 
 async def test_full_disks_refuse_an_unchanged_upload(cluster):
     for name in "bc":
-        cluster.nodes[name].replica._min_free_bytes = 1 << 60
+        cluster.nodes[name].replica.disk._min_free_bytes = 1 << 60
     assert (await cluster.ingest.put_upload("s", CONTENT)).code is ErrorCode.DISK_FULL
 
 
@@ -279,7 +279,7 @@ async def test_a_resend_restores_a_lost_payload_before_its_answer(cluster, stage
 
 async def test_a_resend_fails_only_if_its_lost_payload_cannot_be_stored(cluster):
     for node in cluster.nodes.values():
-        node.replica._min_free_bytes = 1 << 60
+        node.replica.disk._min_free_bytes = 1 << 60
     assert not (await cluster.ingest.put_upload("s", CONTENT, round_number=1)).is_new
     damage_payload(cluster, "abc")
     reply = await cluster.ingest.put_upload("s", CONTENT, round_number=1)

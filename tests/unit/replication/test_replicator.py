@@ -8,7 +8,7 @@ import pytest
 
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.uploads import compute_digest
-from protoblend.replication.replica import StoreRequest
+from protoblend.replication.disk import StoreRequest
 from protoblend.storage.segments import SegmentKey
 from tests.support.cluster import wait_until
 from tests.support.scripted import Gate
@@ -35,7 +35,7 @@ def fail_appends(node, error_number):
 
 @pytest.mark.parametrize("slow_name", ["a", "c"])
 async def test_a_write_waits_for_a_majority_and_still_reaches_the_slow_disk(cluster, slow_name):
-    gate = Gate(cluster.nodes[slow_name].replica, "store_records")
+    gate = Gate(cluster.nodes[slow_name].replica.disk, "store_records")
     await write_records(cluster)
     assert list_holders(cluster) == [name for name in "abc" if name != slow_name]
     gate.open()
@@ -68,7 +68,7 @@ async def test_a_write_without_a_majority_names_each_cause(cluster, error_number
 async def test_a_disk_that_loses_its_trust_during_the_write_does_not_count(cluster):
     cluster.nodes["c"].is_reachable = False
     replica = cluster.nodes["b"].replica
-    gate = Gate(replica, "_write_records")
+    gate = Gate(replica.disk, "_write_records")
     with pytest.raises(ProblemError, match="majority"):
         async with gate.hold(write_records(cluster)):
             replica._get_disk_id = lambda: None

@@ -19,7 +19,7 @@ from protoblend.protocol.uploads import (
     decode_canonical,
     encode_canonical,
 )
-from protoblend.replication.replica import StoreRequest
+from protoblend.replication.disk import StoreRequest
 from protoblend.rounds import inputs as inputs_module
 from protoblend.rounds import loaded as loaded_module
 from protoblend.rounds.index import UploadKey, convert_columns, merge_indexes

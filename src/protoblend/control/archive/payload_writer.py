@@ -7,7 +7,8 @@ from protoblend.control.archive.retention import list_retained_segments
 from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import DeltaBase
-from protoblend.replication.replica import Replica, StoreRequest
+from protoblend.replication.disk import StoreRequest
+from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.storage.compression import compress_delta, compress_whole, decompress_payload
 from protoblend.storage.parts import list_base_segments, split_payload

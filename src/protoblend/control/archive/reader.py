@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.rounds import PayloadKey
+from protoblend.replication.disk import SegmentDisk
 from protoblend.replication.replicator import (
     MAX_RECORDS_PER_READ,
     MissingRecordsError,
@@ -74,7 +75,8 @@ class RecordReader:
         self, payload_rounds: NDArray[np.int64], digests: NDArray[np.void]
     ) -> NDArray[np.intp]:
         """Return the indexes of the uploads in the order of this node's copies."""
-        return await self._replicator.replica.uploads.find_read_order(payload_rounds, digests)
+        disk = self._replicator.replica.upload_disk
+        return await disk.call(SegmentDisk.find_read_order, payload_rounds, digests)
 
     async def read_records(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
         """Return all of `digests`, or raise `LostRecordsError` or `UnavailableError`."""

@@ -176,7 +176,9 @@ class RecordWriter:
 
     async def _find_checkpoint_index(self, max_index: float = math.inf) -> int:
         store = self._replica.store
-        found = await self._replica.run_read(lambda: find_fallback_checkpoint(store, max_index))
+        found = await self._replica.disk.run_read(
+            lambda: find_fallback_checkpoint(store, max_index)
+        )
         return found.log_index if found else 0
 
     async def _run(

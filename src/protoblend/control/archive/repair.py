@@ -16,7 +16,7 @@ from protoblend.control.archive.retention import list_retained_segments
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.receipts import RoundReceipts
 from protoblend.protocol.errors import ProblemError, UnavailableError
-from protoblend.replication.replica import StoreRequest
+from protoblend.replication.disk import StoreRequest
 from protoblend.replication.replicator import (
     MAX_RECORDS_PER_READ,
     MissingRecordsError,
@@ -26,9 +26,15 @@ from protoblend.replication.replicator import (
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.runtime.files import create_directory
 from protoblend.runtime.threads import run_disk_call
-from protoblend.storage.index import FileVersion, SegmentIndex
+from protoblend.storage.index import FileVersion
 from protoblend.storage.parts import list_part_digests
-from protoblend.storage.segments import DAMAGED_FILE_ERRNOS, UNREADABLE_FILE_ERRNOS, SegmentKey
+from protoblend.storage.segments import (
+    DAMAGED_FILE_ERRNOS,
+    UNREADABLE_FILE_ERRNOS,
+    IndexSummary,
+    SegmentKey,
+    SegmentStore,
+)
 from protoblend.storage.uploads import get_upload_segment
 
 logger = logging.getLogger(__name__)
@@ -50,7 +56,7 @@ class _OpenRoundCheck:
     key: SegmentKey
     # The index in which the first `checked_row_count` receipts were looked up. The store replaces
     # it whenever the file is changed by anything but an append of this process.
-    index: SegmentIndex | None = None
+    index_id: bytes | None = None
     checked_row_count: int = 0
     # The receipts at the previous pass. The writes of later ones may still be on their way here.
     settled_row_count: int = 0
@@ -79,6 +85,8 @@ class Repairer:
         # The version at which each segment was verified, and when to verify it again.
         self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
         self._lost_digests: dict[SegmentKey, set[bytes]] = {}
+        # The segments in which reads had found damage when this pass began.
+        self._damaged_keys: set[SegmentKey] = set()
         self._open_check: _OpenRoundCheck | None = None
         # The membership epoch of the latest backfill, and the segments that it has yet to scan.
         self._backfill_epoch: int | None = None
@@ -106,7 +114,7 @@ class Repairer:
                 self._backfill_epoch, self._unscanned_keys = state.membership.epoch, set(keys)
             self._forget_other_segments(keys)
             await run_disk_call(create_directory, self._store.directory)
-            versions = await run_disk_call(self._store.get_versions, keys[1:])
+            versions = await self._inspect_segments(keys[1:])
             due_keys = [open_key]
             due_keys += (key for key in versions if self._needs_repair(key, versions[key]))
             truncated_keys = [
@@ -129,6 +137,21 @@ class Repairer:
                 if not any(key.kind == "manifest" for key in absent_keys):
                     self._replica.archived_index = index
 
+    async def _inspect_segments(
+        self, keys: list[SegmentKey]
+    ) -> dict[SegmentKey, FileVersion | None]:
+        """Return the version of each of `keys`, in order, and update `_damaged_keys`."""
+        upload_keys = [key for key in keys if key.kind == "uploads"]
+        other_keys = [key for key in keys if key.kind != "uploads"]
+        versions, damaged_keys = await self._replica.call_store(
+            "manifest", SegmentStore.inspect_segments, other_keys
+        )
+        uploads = await self._replica.call_store(
+            "uploads", SegmentStore.inspect_segments, upload_keys
+        )
+        versions, self._damaged_keys = versions | uploads[0], damaged_keys | uploads[1]
+        return {key: versions[key] for key in keys}
+
     def _iterate_scrubs(self, keys: set[SegmentKey]) -> Iterator[SegmentKey]:
         """Yield the most overdue of `keys` for one pass."""
         deadline = time.monotonic() + _SCRUB_SECONDS_PER_PASS
@@ -150,7 +173,7 @@ class Repairer:
             key_set.intersection_update(keys)
 
     def _needs_repair(self, key: SegmentKey, version: FileVersion | None) -> bool:
-        if key not in self._verified or key in self._store.damaged_keys:
+        if key not in self._verified or key in self._damaged_keys:
             return True
         return self._verified[key][0] != version or key in self._unscanned_keys
 
@@ -205,12 +228,12 @@ class Repairer:
         """Look up each receipt once, and all of them again if the file may have lost a record."""
         if (check := self._open_check) is None or check.key != key:
             check = self._open_check = _OpenRoundCheck(key)
-        index = None
+        index_id = None
         # `_find_missing` reports a file that cannot be read, or replaces it.
         with contextlib.suppress(UnavailableError):
-            index = await self._load_index(key)
-        is_damaged = key in self._store.damaged_keys or key in self._unreadable_times
-        if is_damaged or check.index not in (None, index):
+            index_id = (await self._summarize_index(key)).identifier
+        is_damaged = key in self._damaged_keys or key in self._unreadable_times
+        if is_damaged or check.index_id not in (None, index_id):
             self._replica.unrepaired_keys.add(key)
         is_forced = self._is_scrub_due(key) or check.scrub_time <= time.monotonic()
         row_count = receipts.upload_count
@@ -220,7 +243,7 @@ class Repairer:
         check.settled_row_count = row_count
         expected = await select_digests(receipts, rows, key.number)
         missing = await self._find_missing(key, expected, is_forced=is_forced)
-        check.index = index if rows.start else await self._load_index(key)
+        check.index_id = index_id if rows.start else (await self._summarize_index(key)).identifier
         check.scrub_time = math.inf if is_forced else check.scrub_time
         # The segment is copied whole only if most of the round's records are missing.
         is_restored = await self._restore_records(
@@ -228,8 +251,8 @@ class Repairer:
         )
         if is_restored and not rows.start:
             self._record_completion(key)
-        if check.index is None:
-            check.index = await self._load_index(key)
+        if check.index_id is None:
+            check.index_id = (await self._summarize_index(key)).identifier
         check.checked_row_count = rows.stop
         scrub_time = await self._get_scrub_time(key, is_complete=key not in self.lost_segments)
         check.scrub_time = min(check.scrub_time, scrub_time)
@@ -258,7 +281,9 @@ class Repairer:
             self._replica.unrepaired_keys.add(key)
         if is_restored := await self._restore_records(key, missing, len(expected)):
             self._record_completion(key)
-        await run_disk_call(self._store.save_index, key, expected if is_exhaustive else None)
+        await self._replica.call_store(
+            key.kind, SegmentStore.save_index, key, expected if is_exhaustive else None
+        )
         await self._record_verification(key, is_complete=is_restored and is_exhaustive)
 
     async def _is_complete(self, key: SegmentKey) -> bool:
@@ -267,7 +292,7 @@ class Repairer:
         if key.kind == "uploads" and is_new and key not in self._unscanned_keys:
             with contextlib.suppress(OSError):
                 async with self._scan_lock:
-                    return await run_disk_call(self._store.is_complete, key)
+                    return await self._replica.call_store(key.kind, SegmentStore.is_complete, key)
         return False
 
     def _record_completion(self, key: SegmentKey) -> None:
@@ -276,19 +301,18 @@ class Repairer:
         self._replica.incomplete_keys.discard(key)
 
     async def _record_verification(self, key: SegmentKey, *, is_complete: bool) -> None:
-        version = await self._replica.run_read(lambda: self._store.get_version(key))
+        version = await self._replica.read_store(key.kind, SegmentStore.get_version, key)
         self._verified[key] = version, await self._get_scrub_time(key, is_complete=is_complete)
 
     async def _get_scrub_time(self, key: SegmentKey, *, is_complete: bool) -> float:
         """Return when the next scan is due, on the monotonic clock. No restart postpones it."""
         if not is_complete:
             return time.monotonic() + _LOST_RETRY_SECONDS
-        index = await self._load_index(key)
-        age_seconds = 0.0 if index is None else index.get_scan_age_seconds()
+        age_seconds = (await self._summarize_index(key)).scan_age_seconds
         return time.monotonic() + _SCRUB_INTERVAL_SECONDS - age_seconds
 
-    async def _load_index(self, key: SegmentKey) -> SegmentIndex | None:
-        return await self._replica.run_read(lambda: self._store.load_index(key))
+    async def _summarize_index(self, key: SegmentKey) -> IndexSummary:
+        return await self._replica.read_store(key.kind, SegmentStore.summarize_index, key)
 
     async def _find_missing(
         self, key: SegmentKey, expected: list[bytes], *, is_forced: bool
@@ -296,8 +320,9 @@ class Repairer:
         """Delete a file that stays unreadable, once others are known to hold its records."""
         try:
             async with self._scan_lock:
-                await run_disk_call(self._store.verify_segment, key, is_forced)
-                missing = await run_disk_call(self._store.find_missing, key, expected)
+                call_store = self._replica.call_store
+                await call_store(key.kind, SegmentStore.verify_segment, key, is_forced)
+                missing = await call_store(key.kind, SegmentStore.find_missing, key, expected)
         except OSError as error:
             failure = UnavailableError(f"cannot read {key.kind} {key.number}: {error.strerror}")
             # Damaged metadata does not heal, so the first attempt to replace it does not wait.
@@ -314,7 +339,7 @@ class Repairer:
             logger.warning("replacing a segment: %s", failure.detail)
             # If the deletion fails too, the records are not fetched again in each pass.
             self._unreadable_times[key] = time.monotonic()
-            await run_disk_call(self._store.replace_segment, key)
+            await self._replica.call_store(key.kind, SegmentStore.replace_segment, key)
             missing = set(expected)
         self._unreadable_times.pop(key, None)
         self._unscanned_keys.discard(key)

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from protoblend.control.state.commands import FEATURE_LEVEL_0_3_1
 from protoblend.control.state.machine import ClusterState
+from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import ROUNDS_PER_DELTA_BASE, DeltaBase
 from protoblend.replication.replica import Replica
 from protoblend.runtime.threads import run_disk_call
@@ -58,7 +59,7 @@ def list_payload_segments(
 
 async def delete_expired_segments(replica: Replica, state: ClusterState) -> None:
     """An aggregator follows retention. A worker keeps what the newest closed round needs."""
-    store, is_worker = replica.store, replica.is_cache
+    is_worker = replica.is_cache
     rounds = state.list_stored_rounds()[-1 if is_worker else 0 :]
     oldest_round = rounds[0][0] if rounds else 0
     oldest_payload_round = state.oldest_payload_round
@@ -73,7 +74,7 @@ async def delete_expired_segments(replica: Replica, state: ClusterState) -> None
             {closed.manifest_base.number for _, closed in rounds if closed.manifest_base},
         ),
     }
-    failures = []
+    failures: list[Exception] = []
     try:
         limits["checkpoint"] = await _find_checkpoint_limit(replica, state)
     except OSError as error:
@@ -81,11 +82,13 @@ async def delete_expired_segments(replica: Replica, state: ClusterState) -> None
     limits |= {COPY_KINDS[kind]: limit for kind, limit in limits.items() if kind in COPY_KINDS}
     for kind, (oldest_number, kept_numbers) in limits.items():
         try:
-            await run_disk_call(store.delete_below, kind, oldest_number, kept_numbers)
-        except OSError as error:
+            await replica.call_store(
+                kind, SegmentStore.delete_below, kind, oldest_number, kept_numbers
+            )
+        except (OSError, UnavailableError) as error:
             failures.append(error)
     if is_worker:
-        await run_disk_call(_limit_cached_uploads, store)
+        await replica.call_store("uploads", SegmentStore.limit_cached_uploads)
     if failures:
         raise failures[0]
 
@@ -126,14 +129,3 @@ async def _find_checkpoint_limit(replica: Replica, state: ClusterState) -> tuple
     if not replica.is_cache:
         kept_numbers |= await run_disk_call(list_fallback_numbers)
     return oldest_number, kept_numbers
-
-
-def _limit_cached_uploads(store: SegmentStore) -> None:
-    """Delete the oldest segments, until they take at most half of the available space."""
-    versions = store.get_versions(map(get_upload_segment, store.list_numbers("uploads")))
-    sizes = {key: version[1] for key, version in versions.items() if version}
-    excess_bytes = (sum(sizes.values()) - store.get_free_bytes()) // 2
-    for key, size_bytes in sizes.items():
-        if excess_bytes > 0:
-            store.delete_segment(key)
-            excess_bytes -= size_bytes

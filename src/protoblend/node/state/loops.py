@@ -9,8 +9,10 @@ from protoblend.control.archive.retention import delete_expired_segments
 from protoblend.control.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from protoblend.control.membership.roles import Loop
 from protoblend.node.state.wiring import Node
+from protoblend.replication.disk import SegmentDisk
 from protoblend.reporting.report.recorder import OutcomeRecorder
 from protoblend.runtime.tasks import run_periodically
+from protoblend.serving.ipc.supervisor import RESTART_DELAY_SECONDS
 
 
 async def start_node(node: Node) -> list[Loop]:
@@ -24,6 +26,7 @@ async def start_node(node: Node) -> list[Loop]:
         raise ConfigError(f"initial_settings.parameters: {error}") from None
     loops = [*await node.sites.front_ends.start(), *await replication.role.start()]
     loops += [
+        run_periodically(replication.storage.run_process, RESTART_DELAY_SECONDS),
         run_periodically(node.sites.lifecycle.publish_status, 0),
         run_periodically(node.sites.delivery.release_polls, 0),
         follower.run(),
@@ -105,5 +108,6 @@ def _may_prefetch(node: Node) -> bool:
 
 async def _delete_expired_segments(node: Node) -> None:
     replica, state = node.replication.replicator.replica, node.replication.follower.state
-    replica.uploads.expire_caches(state.open_round.record.duration_seconds)
+    round_seconds = state.open_round.record.duration_seconds
+    await replica.upload_disk.call(SegmentDisk.expire_caches, round_seconds)
     await delete_expired_segments(replica, state)

@@ -11,6 +11,7 @@ from protoblend.control.membership.heartbeats import Heartbeat
 from protoblend.control.membership.roles import Role
 from protoblend.control.membership.upgrades import get_upgrade_reason
 from protoblend.control.state.commands import NEWEST_VERSIONS
+from protoblend.ingest.storage.client import StorageClient
 from protoblend.node.state.front_ends import FrontEndPool
 from protoblend.protocol.admin import NodeAddress
 from protoblend.replication.replica import Replica
@@ -64,6 +65,7 @@ class Readiness:
         kernel_check: KernelCheck,
         scheduler: Scheduler,
         front_ends: FrontEndPool,
+        storage: StorageClient,
     ) -> None:
         self._address = address
         self._role = role
@@ -72,11 +74,14 @@ class Readiness:
         self._kernel_check = kernel_check
         self._scheduler = scheduler
         self._front_ends = front_ends
+        self._storage = storage
         self._repair_deadline: float | None = None
 
     def get_unready_reason(self) -> str | None:
         """Return why this node cannot vote, commit or compute, or None if it can."""
         if reason := self._get_serving_failure() or self._role.get_commit_failure():
+            return reason
+        if reason := self._storage.get_unready_reason():
             return reason
         if (reason := self._get_repair_reason()) is None:
             self._repair_deadline = None

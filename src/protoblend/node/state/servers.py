@@ -1,5 +1,6 @@
 """Builds the state process's servers: for other nodes, behind the front ends, and for probes."""
 
+import asyncio
 import socket
 from collections.abc import Iterable
 
@@ -65,7 +66,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
         follower,
         clock,
         rounds.scheduler,
-        replication.store,
+        replica.store,
         node.metrics,
         CacheFile(node.bundle.data_directory / ACTIVITY_FILE, SavedActivity),
     )
@@ -80,7 +81,13 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
     server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
     host = await choose_listen_host(config)
     node_socket = await bind_socket(host, config.node.peer_port)
-    serve_protocol(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
+    storage = replication.storage
+    serve_protocol(
+        node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES, storage.divert_connection
+    )
+
+    async def reload_child_keys() -> None:
+        await asyncio.gather(storage.reload_keys(), node.sites.front_ends.reload_key_pair())
 
     committer = node.access.issuer.committer
     api_routes = Router(node.access.authenticator, follower).create_routes(
@@ -96,7 +103,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
         AccessRoutes(
             node.bundle,
             tls,
-            node.sites.front_ends.reload_key_pair,
+            reload_child_keys,
             follower,
             node.access.issuer,
             replication.checkpointer,

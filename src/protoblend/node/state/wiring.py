@@ -20,16 +20,20 @@ from protoblend.control.log.sqlite_log import SqliteLog
 from protoblend.control.membership.heartbeats import FailureDetector, Heartbeat
 from protoblend.control.membership.roles import AggregatorRole, EmbeddedRole, Role, WorkerRole
 from protoblend.control.membership.upgrades import Upgrader
+from protoblend.control.state.commands import FEATURE_LEVEL_0_4_0
 from protoblend.delivery.blend_source import BlendSource
 from protoblend.delivery.long_poll import Delivery
 from protoblend.ingest.batcher import UploadBatcher
+from protoblend.ingest.storage.client import StorageClient
 from protoblend.ingest.uploads import Ingest
 from protoblend.node.state.dispatcher import Dispatcher
 from protoblend.node.state.front_ends import FrontEndPool
 from protoblend.node.state.lifecycle import SiteLifecycle
 from protoblend.node.state.readiness import KernelCheck, Readiness
+from protoblend.replication.disk import create_disk
 from protoblend.replication.http_client import HttpClient
 from protoblend.replication.node_client import NodeClient
+from protoblend.replication.quorum import WriteToQuorum
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier
@@ -52,7 +56,6 @@ from protoblend.serving.access.bundle_secrets import BundleSecrets
 from protoblend.serving.access.issuer import Issuer
 from protoblend.serving.metrics import Metrics
 from protoblend.storage.blend_cache import AsyncBlendCache, BlendCache
-from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 
 _LIVE_ROUND_NICENESS = 1
 _OLD_ROUND_NICENESS = 8
@@ -64,7 +67,7 @@ class Replication:
 
     client: NodeClient
     heartbeats: FailureDetector
-    store: SegmentStore
+    storage: StorageClient
     replicator: Replicator
     follower: LogFollower
     reader: RecordReader
@@ -151,6 +154,7 @@ def create_node(bundle: NodeBundle, http_client: HttpClient, tls: NodeTls) -> No
         rounds.kernel_check,
         rounds.scheduler,
         sites.front_ends,
+        replication.storage,
     )
     return Node(bundle, metrics, replication, rounds, access, sites, views, readiness)
 
@@ -175,15 +179,17 @@ def _create_replication(
     heartbeats = FailureDetector(
         config.node, client, create_heartbeat, lambda: role.list_aggregators()
     )
-    store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
-    replica = Replica(
-        name,
-        store,
-        config.min_free_disk_bytes,
-        lambda: role.get_disk_id(),
-        is_cache=config.node.role == "worker",
+    storage = StorageClient(bundle, lambda: role.get_disk_id())
+    replica = Replica(create_disk(bundle), storage, lambda: role.get_disk_id())
+
+    def choose_upload_writer() -> WriteToQuorum:
+        """A node of 0.3.1 has no storage process, and takes uploads as it takes manifests."""
+        has_links = follower.state.feature_level >= FEATURE_LEVEL_0_4_0
+        return storage.write_uploads if has_links else replicator.write_over_http
+
+    replicator: Replicator = Replicator(
+        replica, client, heartbeats.list_live_nodes, choose_upload_writer
     )
-    replicator = Replicator(replica, client, heartbeats.list_live_nodes)
     etcd = EtcdClient(http_client, list_etcd_urls)
     verified_etcd = etcd.select_members(functools.partial(list_etcd_urls, is_verified=True))
     log: CommitLog
@@ -216,7 +222,7 @@ def _create_replication(
     return Replication(
         client,
         heartbeats,
-        store,
+        storage,
         replicator,
         follower,
         reader,

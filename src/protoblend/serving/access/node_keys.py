@@ -83,12 +83,10 @@ def create_caller_check(tls: NodeTls) -> Middleware:
 
     @web.middleware
     async def check_caller(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if tls.generation is not None:
-            certificate = request.get_extra_info("peercert") or {}
-            if ("DNS", tls.generation) not in certificate.get("subjectAltName", ()):
-                if request.transport is not None:
-                    request.transport.abort()
-                return web.Response(status=ErrorCode.FORBIDDEN.status)
+        if not tls.accepts_certificate(request.get_extra_info("peercert")):
+            if request.transport is not None:
+                request.transport.abort()
+            return web.Response(status=ErrorCode.FORBIDDEN.status)
         return await handler(request)
 
     return check_caller

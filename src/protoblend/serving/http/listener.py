@@ -110,10 +110,16 @@ def serve_protocol(
     create_protocol: Callable[[], asyncio.Protocol],
     context: ssl.SSLContext | None = None,
     buffer_size_bytes: int | None = None,
+    divert_connection: Callable[[socket.socket], bool] = lambda connection: False,
 ) -> "Listener":
-    """Serve a few busy connections, with TLS buffers of `buffer_size_bytes` in each direction."""
+    """Serve a few busy connections, with TLS buffers of `buffer_size_bytes` in each direction.
+
+    `divert_connection` returns whether it has taken a new connection.
+    """
 
     def start_connection(connection: socket.socket) -> None:
+        if divert_connection(connection):
+            return
         spawn_task(
             aiofastnet.connect_accepted_socket(
                 asyncio.get_running_loop(),

@@ -62,6 +62,9 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
         if self._transport is not None:
             self._transport.abort()
 
+    def get_peer_certificate(self) -> dict[str, Any] | None:
+        return self._transport.get_extra_info("peercert") if self._transport else None
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
 

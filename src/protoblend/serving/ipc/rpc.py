@@ -6,7 +6,7 @@ import functools
 import itertools
 import logging
 from collections.abc import Awaitable, Callable
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NoReturn, TypeVar
 
 import msgspec
 
@@ -43,11 +43,18 @@ class _Cancellation(_Message, tag=3):
 _create_decoder = functools.cache(msgspec.msgpack.Decoder)
 
 
+async def _refuse_request(request: None) -> NoReturn:
+    raise UnavailableError("this end of the channel answers no requests")
+
+
 class RpcChannel(Channel[_Message, _Message]):
     """`answer` runs in a task for each request of `request_type`, until its caller cancels it."""
 
     def __init__(
-        self, remote_name: str, request_type: Any, answer: Callable[[Any], Awaitable[object]]
+        self,
+        remote_name: str,
+        request_type: Any = None,
+        answer: Callable[[Any], Awaitable[object]] = _refuse_request,
     ) -> None:
         message_type = _Request[request_type] | _Response[msgspec.Raw] | _Error | _Cancellation
         super().__init__(message_type, self._dispatch_message)

@@ -99,7 +99,7 @@ async def test_a_checkpoint_replaces_no_earlier_one_until_its_manifests_are_stor
     for _ in range(3):
         await cluster.close_round()
         await cluster.nodes["a"].checkpointer.maintain_log()
-        await wait_until(lambda: not node.replica._queues)
+        await wait_until(lambda: not node.replica.disk._queues)
     node.get_path("manifest", 1).unlink()
     state = await node.follower.synchronize()
     assert earlier_index < min(state.checkpoint_digests)
@@ -112,7 +112,7 @@ async def test_a_checkpoint_replaces_no_earlier_one_until_its_manifests_are_stor
     # A disk that takes no uploads still fetches every manifest.
     cluster.nodes["a"].is_reachable = True
     await cluster.commit_uploads(["s1"], "ab")
-    node.replica._min_free_bytes = 1 << 60
+    node.replica.disk._min_free_bytes = 1 << 60
     with pytest.raises(ProblemError, match="bytes are free"):
         await node.repairer.repair(include_open_round=True)
     await delete_expired_segments(node.replica, state)

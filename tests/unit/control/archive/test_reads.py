@@ -7,7 +7,7 @@ import pytest
 
 from protoblend.control.archive.retention import delete_expired_segments
 from protoblend.protocol.uploads import compute_digest
-from protoblend.replication import replica, replicator, source_load
+from protoblend.replication import disk, replicator, source_load
 from protoblend.replication.source_load import SourceLoad
 from protoblend.storage.segments import SegmentKey
 from tests.support.cluster import wait_until
@@ -102,7 +102,7 @@ async def cache_uploads(cluster, worker, site_ids):
     round_number = worker.follower.state.round
     keys = [(round_number, digest) for digest in await cluster.commit_uploads(site_ids)]
     await worker.reader.read_uploads(keys, retain=True)
-    await wait_until(lambda: not worker.replica._queues, interval_seconds=0.001)
+    await wait_until(lambda: not worker.replica.disk._queues, interval_seconds=0.001)
     return keys
 
 
@@ -122,9 +122,9 @@ async def test_a_worker_does_not_wait_for_its_disk_to_miss_a_new_upload(cluster)
     worker = await cluster.start_node("worker")
     await cache_uploads(cluster, worker, ["s"])
     first, second = ((1, digest) for digest in await cluster.commit_uploads(["t", "u"]))
-    gate = Gate(worker.replica, "_write_records")
+    gate = Gate(worker.replica.disk, "_write_records")
     async with gate.hold(worker.reader.read_uploads([first], retain=True)):
-        worker.replica.read_records = None
+        worker.replica.disk.read_records = None
         assert list(await worker.reader.read_uploads([second])) == [second[1]]
 
 
@@ -160,8 +160,8 @@ async def test_queued_requests_share_a_slow_read(
     cluster, monkeypatch, read_seconds, uses_cache, expected_count
 ):
     digests = list(await cluster.commit_uploads(["s"]))
-    monkeypatch.setattr(replica, "time", clock := Clock())
-    monkeypatch.setattr(replica, "_SERVED_READ_COUNT", 1)
+    monkeypatch.setattr(disk, "time", clock := Clock())
+    monkeypatch.setattr(disk, "_SERVED_READ_COUNT", 1)
     node = await cluster.start_node("a")
     read_records, read_keys = node.store.read, []
 
@@ -171,7 +171,7 @@ async def test_queued_requests_share_a_slow_read(
         return read_records(key, digests)
 
     node.store.read = read_slowly
-    request = replica.ReadRequest(KEY, digests, uses_cache)
+    request = disk.ReadRequest(KEY, digests, uses_cache)
     responses = await asyncio.gather(*(node.replica.serve_records(request) for _ in range(5)))
     assert [list(map(compute_digest, payloads)) for payloads in responses] == [digests] * 5
     assert len(read_keys) == expected_count

@@ -19,11 +19,11 @@ from protoblend.control.state.initial_state import create_initial_state
 from protoblend.protocol.admin import NodeAddress, Versions
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import RoundSettings
-from protoblend.replication.replica import Replica
 from protoblend.replication.voters import Membership, Voter
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.segments import SegmentStore
 from tests.support.cluster import wait_until
+from tests.support.replicas import create_replica
 from tests.support.scripted import MemoryLog
 
 ADDRESSES = {
@@ -62,7 +62,7 @@ class Network:
         log.set_state(0, state)
         await log.get_checkpoint()
         if name != "w":
-            replica = Replica(name, SegmentStore(directory / "segments"), 0, lambda: name)
+            replica = create_replica(name, SegmentStore(directory / "segments"))
             writer = self.writers[name] = RecordWriter(directory, follower, replica)
             log.level_4.record_index = AsyncMock(return_value=0)
             await writer.create_files()

@@ -20,6 +20,7 @@ def test_a_long_repair_shows_in_the_status_but_not_to_a_load_balancer(monkeypatc
         Mock(unready_reason=None),
         Mock(get_kernel_failure=lambda: None),
         Mock(get_unready_reason=lambda: None),
+        Mock(get_unready_reason=lambda: None),
     )
     assert readiness.get_unready_reason() == "repairing"
     later_time = time.monotonic() + 6

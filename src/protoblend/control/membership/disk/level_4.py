@@ -133,7 +133,7 @@ class Level4Writer:
             self._deletion_time = time.monotonic() + _DELETION_INTERVAL_SECONDS
             archived_index = self._replica.archived_index
             store = self._replica.store
-            found = await self._replica.run_read(
+            found = await self._replica.disk.run_read(
                 lambda: find_fallback_checkpoint(store, archived_index)
             )
             await asyncio.to_thread(self._delete_entries, found.log_index if found else 0)

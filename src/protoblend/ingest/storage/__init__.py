@@ -1,0 +1,1 @@
+"""The storage process, which has a node's upload segments and replicates them."""

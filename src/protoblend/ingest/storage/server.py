@@ -1,0 +1,79 @@
+"""The storage process's side: it stores, confirms and replicates uploads, and holds no state."""
+
+import contextlib
+import math
+import pickle
+import socket
+import time
+
+from protoblend.config.node import ConfigError, NodeBundle
+from protoblend.config.tls import NodeTls
+from protoblend.ingest.storage import messages
+from protoblend.ingest.storage.links import LinkClient, LinkServer
+from protoblend.replication.disk import SegmentDisk, StoreRequest, StoreResponse
+from protoblend.replication.quorum import QuorumWriter
+from protoblend.runtime.tasks import Signal
+from protoblend.serving.ipc.supervisor import PING_INTERVAL_SECONDS
+
+# Only the state process notices a replaced disk, so an older ping lets no write count.
+_MAX_PING_AGE_SECONDS = 4 * PING_INTERVAL_SECONDS
+_PING_TIMEOUT_SECONDS = 5.0
+
+
+class StorageServer:
+    def __init__(
+        self, bundle: NodeBundle, tls: NodeTls, disk: SegmentDisk, handover: socket.socket
+    ) -> None:
+        self._tls = tls
+        self._disk = disk
+        self._disk_id: str | None = None
+        self._ping_time = -math.inf
+        self._ping_signal = Signal()
+        cluster_id = bundle.config.cluster_id
+        links = self._links = LinkClient(cluster_id, tls)
+        self._writer = QuorumWriter(disk.node_name, self._store_records, links.send_request)
+        self._link_server = LinkServer(cluster_id, tls, handover, self._store_records)
+
+    async def answer_request(self, request: messages.Request) -> object:
+        match request:
+            case messages.WriteUploads():
+                return await self._writer.write(
+                    request.request, request.membership, request.live_names
+                )
+            case messages.DiskCall():
+                try:
+                    return pickle.dumps(await self._disk.call(*pickle.loads(request.arguments)))
+                except OSError as error:
+                    return pickle.dumps(error)
+            case messages.Ping():
+                self._disk_id, self._ping_time = request.disk_id, time.monotonic()
+                self._ping_signal.notify()
+                return self._disk.failure
+            case messages.ReloadKeys():
+                self.reload_keys()
+                return None
+
+    def reload_keys(self) -> None:
+        """Other nodes will refuse the old certificate, so links must present the new one."""
+        old_keys = self._tls.generation, self._tls.node_key_version
+        # The state process logs an unusable file.
+        with contextlib.suppress(ConfigError):
+            self._tls.reload_changed_files()
+        if old_keys != (self._tls.generation, self._tls.node_key_version):
+            self._links.replace_links()
+
+    async def _store_records(self, request: StoreRequest) -> StoreResponse:
+        """The write counts for a disk only if it had that identifier before and after."""
+        disk_id = await self._get_disk_id()
+        absent = await self._disk.store_records(request)
+        is_counted = disk_id is not None and disk_id == await self._get_disk_id()
+        return StoreResponse(disk_id if is_counted else None, absent, is_verified=True)
+
+    async def _get_disk_id(self) -> str | None:
+        """A disk without an identifier may have been approved since the last ping."""
+        if not self._disk.is_cache and (self._disk_id is None or self._is_ping_stale()):
+            await self._ping_signal.wait(_PING_TIMEOUT_SECONDS)
+        return None if self._is_ping_stale() else self._disk_id
+
+    def _is_ping_stale(self) -> bool:
+        return time.monotonic() - self._ping_time > _MAX_PING_AGE_SECONDS

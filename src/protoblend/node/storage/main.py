@@ -1,0 +1,35 @@
+"""The storage process: `python -m protoblend.node.storage.main ARGUMENT`, run by the node."""
+
+import asyncio
+import gc
+import socket
+
+import aiofastnet
+
+from protoblend.config.node import NodeBundle
+from protoblend.config.tls import NodeTls
+from protoblend.ingest.storage.messages import Request
+from protoblend.ingest.storage.server import StorageServer
+from protoblend.node.logs import configure_logging
+from protoblend.replication.disk import create_disk
+from protoblend.serving.ipc.rpc import RpcChannel
+from protoblend.serving.ipc.supervisor import run_child
+
+_MAINTENANCE_INTERVAL_SECONDS = 2.0
+
+
+async def _serve_storage(bundle: NodeBundle, connection: socket.socket, handover: int) -> None:
+    aiofastnet.patch_loop(asyncio.get_running_loop())
+    disk, tls = create_disk(bundle), NodeTls(bundle)
+    server = StorageServer(bundle, tls, disk, socket.socket(fileno=handover))
+    channel = RpcChannel("the state process", Request, server.answer_request)
+    gc.freeze()
+    await channel.connect(connection)
+    while not (await asyncio.wait([channel.closed], timeout=_MAINTENANCE_INTERVAL_SECONDS))[0]:
+        server.reload_keys()
+        # Python's own trigger counts objects, but a failed write's cycle holds megabytes.
+        gc.collect()
+
+
+if __name__ == "__main__":
+    run_child(_serve_storage, int, configure_logging)

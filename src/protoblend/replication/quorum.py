@@ -1,0 +1,105 @@
+"""Sends records and references to the aggregators, and counts their disks' acknowledgements."""
+
+import asyncio
+import collections
+import contextlib
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any
+
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.replication.disk import StoreRequest, StoreResponse
+from protoblend.replication.voters import Membership
+from protoblend.runtime.tasks import spawn_task
+from protoblend.storage.uploads import PayloadReference
+
+WRITE_TIMEOUT_SECONDS = 5.0
+# Once a quorum has answered a write, the other nodes get this long to confirm its references.
+_CONFIRMATION_TIMEOUT_SECONDS = 0.1
+# A node that falls further behind is skipped, and repairs itself later.
+_MAX_WRITES_IN_FLIGHT_PER_NODE = 32
+# Each write to a silent node opens a connection and holds it until the timeout.
+_MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE = 4
+
+# The references that no quorum has confirmed, each with the disks that have.
+Unconfirmed = dict[PayloadReference, set[str]]
+# The signature of `QuorumWriter.write`.
+WriteToQuorum = Callable[[StoreRequest, Membership, list[str]], Awaitable[Unconfirmed]]
+
+
+class QuorumWriter:
+    def __init__(
+        self,
+        node_name: str,
+        store_locally: Callable[[StoreRequest], Coroutine[Any, Any, StoreResponse]],
+        send_request: Callable[[NodeAddress, StoreRequest], Awaitable[StoreResponse]],
+    ) -> None:
+        self._node_name = node_name
+        self._store_locally = store_locally
+        self._send_request = send_request
+        self._write_counts: collections.Counter[str] = collections.Counter()
+
+    async def write(
+        self, request: StoreRequest, membership: Membership, live_names: list[str]
+    ) -> Unconfirmed:
+        """Return once a quorum of `membership` has the records. Raises `ProblemError`."""
+        pending = {spawn_task(self._store_locally(request))} | {
+            spawn_task(self._send_records(voter.address, request, name in live_names))
+            for name, voter in membership.all_voters.items()
+            if name != self._node_name
+        }
+        disk_ids: set[str] = set()
+        failures: list[ProblemError] = []
+        denials: dict[PayloadReference, set[str]] = collections.defaultdict(set)
+        unconfirmed: dict[PayloadReference, set[str]] = {}
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(WRITE_TIMEOUT_SECONDS) as timeout:
+                while pending and (unconfirmed or not membership.has_quorum(disk_ids)):
+                    if membership.has_quorum(disk_ids):
+                        now = asyncio.get_running_loop().time()
+                        timeout.reschedule(now + _CONFIRMATION_TIMEOUT_SECONDS)
+                    done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                    for response in _collect_responses(done, failures):
+                        disk_ids.add(response.disk_id or "")
+                        absent = response.absent_references
+                        for reference in absent if response.is_verified else request.references:
+                            denials[reference].add(response.disk_id or "")
+                    unconfirmed = {
+                        reference: disk_ids - denying_ids
+                        for reference, denying_ids in denials.items()
+                        if not membership.has_quorum(disk_ids - denying_ids)
+                    }
+        if not membership.has_quorum(disk_ids):
+            is_full = any(failure.code is ErrorCode.DISK_FULL for failure in failures)
+            causes = "; ".join(failure.detail for failure in failures) or "timeout"
+            raise ProblemError(
+                ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE,
+                f"a majority of aggregators did not store the data ({causes})",
+            )
+        return unconfirmed
+
+    async def _send_records(
+        self, address: NodeAddress, request: StoreRequest, is_live: bool
+    ) -> StoreResponse:
+        limit = _MAX_WRITES_IN_FLIGHT_PER_NODE if is_live else _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE
+        if self._write_counts[address.name] >= limit:
+            raise UnavailableError(f"node {address.name} is behind on writes")
+        self._write_counts[address.name] += 1
+        try:
+            return await self._send_request(address, request)
+        finally:
+            self._write_counts[address.name] -= 1
+
+
+def _collect_responses(
+    tasks: Iterable[asyncio.Task[StoreResponse]], failures: list[ProblemError]
+) -> list[StoreResponse]:
+    """Return the results of the finished `tasks`, and append their errors to `failures`."""
+    responses = []
+    for task in tasks:
+        # Raising the error here would keep the caller's records in a reference cycle.
+        if isinstance(error := task.exception(), ProblemError):
+            failures.append(error)
+        else:
+            responses.append(task.result())
+    return responses
