@@ -46,8 +46,8 @@ class ScriptedIngest:
         return _send_call(self._ingest.put_upload, site_id, query)
 
     def put_delta(self, site_id, base, upload_digest):
-        query = messages.PutDelta(self._follower.state.round, 1, base, upload_digest)
-        return _send_call(self._ingest.put_delta, site_id, query)
+        query = messages.PutDigest(self._follower.state.round, 1, base, upload_digest)
+        return _send_call(self._ingest.put_digest, site_id, query)
 
 
 def _send_call(handle_call, site_id, query):

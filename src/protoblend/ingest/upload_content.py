@@ -8,6 +8,7 @@ from protoblend.protocol.room_types import compute_room_type_bucket
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import (
     ROOM_TYPE_TAG,
+    Upload,
     compute_digest,
     decode_upload,
     encode_canonical,
@@ -51,8 +52,10 @@ def parse_upload_digest(request: Request) -> bytes | None:
     return bytes.fromhex(text)
 
 
-def decode_content(request: Request, expected: messages.ContentRequest) -> messages.UploadContent:
-    """Raises `ProblemError`."""
+def decode_request(
+    request: Request, expected: messages.ContentRequest
+) -> tuple[Upload, bytes, bytes]:
+    """Return the upload, its canonical form and its digest. Raises `ProblemError`."""
     encoding = request.get_header(b"content-encoding", "identity")
     body = inputs.decode_body(b"".join(request.chunks), encoding)
     if expected.base_payload is not None:
@@ -60,15 +63,23 @@ def decode_content(request: Request, expected: messages.ContentRequest) -> messa
     content_type = request.get_header(b"content-type", "application/octet-stream")
     upload = decode_upload(body, content_type.partition(";")[0].strip().lower())
     payload = encode_canonical(upload)
-    digest, space_key = compute_digest(payload), f"{upload.space}/{upload.dimension}"
+    digest = compute_digest(payload)
     if parse_upload_digest(request) not in (None, digest):
         raise ProblemError(
             ErrorCode.MALFORMED_BODY,
             f"the upload has the digest {digest.hex()}, which differs from {UPLOAD_DIGEST_HEADER}",
         )
-    if expected.algorithm_version is None:
+    if expected.algorithm_version is not None:
+        validate_algorithm_version(upload, expected.algorithm_version)
+    return upload, payload, digest
+
+
+def create_content(
+    upload: Upload, payload: bytes, digest: bytes, algorithm_version: int | None
+) -> messages.UploadContent:
+    space_key = f"{upload.space}/{upload.dimension}"
+    if algorithm_version is None:
         return messages.UploadContent(digest, space_key, payload)
-    validate_algorithm_version(upload, expected.algorithm_version)
     bucket = compute_room_type_bucket(upload.tags.get(ROOM_TYPE_TAG))
-    sketch = compute_sketch(upload, expected.algorithm_version)
+    sketch = compute_sketch(upload, algorithm_version)
     return messages.UploadContent(digest, space_key, payload, sketch, bucket)

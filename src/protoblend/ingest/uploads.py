@@ -131,8 +131,8 @@ class Ingest:
         else:
             self._read_log(call, lambda: self.put_upload(call, query, has_read_log=True))
 
-    def put_delta(self, call: SiteCall, query: messages.PutDelta) -> None:
-        """Commit a delta that changes nothing without its base, or else ask for its content."""
+    def put_digest(self, call: SiteCall, query: messages.PutDigest) -> None:
+        """Commit an unchanged upload without its payload or base, or else ask for its content."""
 
         def request_content() -> None:
             self.probe_upload(call, messages.ProbeUpload(query.round, query.sequence, query.base))

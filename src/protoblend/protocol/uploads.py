@@ -7,6 +7,7 @@ sorted and unique and its prototypes are finite.
 import contextlib
 import functools
 import hashlib
+import itertools
 import json
 import struct
 from collections.abc import Mapping, Sequence
@@ -48,6 +49,7 @@ CANONICAL_MAGICS = _CANONICAL_MAGIC, _CANONICAL_MAGIC_WITH_MEAN
 # An upper bound: the values take up to 88 KiB, and the tags up to 17 KiB.
 MAX_CANONICAL_SIZE_BYTES = 128 << 10
 _CANONICAL_HEADER = struct.Struct("<4sHBB")
+_FLOAT32 = np.dtype("<f4")
 _STRING_LENGTH = struct.Struct("<H")
 # Above any valid upload, commas in tags included. Counting costs far less than parsing.
 _MAX_JSON_COMMA_COUNT = 2 * limits.CLASS_COUNT * limits.MAX_DIMENSION
@@ -121,18 +123,22 @@ def create_upload(
         _reject_upload(error.detail)
     _validate_classes(classes, sample_counts)
     _validate_tags(tags or {})
-    rows = _convert_prototypes(prototypes, len(classes))
-    mean = _convert_unlabelled_mean(unlabelled_mean, unlabelled_count, rows.shape[1])
-    order = sorted(range(len(classes)), key=classes.__getitem__)
+    rows, dimension = _convert_prototypes(prototypes, len(classes))
+    mean = _convert_unlabelled_mean(unlabelled_mean, unlabelled_count, dimension)
+    labels, counts = list(map(int, classes)), list(map(int, sample_counts))
+    if labels != sorted(labels):
+        order, size_bytes = sorted(range(len(labels)), key=labels.__getitem__), 4 * dimension
+        rows = b"".join([rows[index * size_bytes : (index + 1) * size_bytes] for index in order])
+        labels, counts = sorted(labels), [counts[index] for index in order]
     return Upload(
         # `str.__str__` converts a subclass, such as `numpy.str_`, which msgspec cannot encode.
         space=str.__str__(space),
-        dimension=rows.shape[1] or len(mean),
-        classes=tuple(int(classes[index]) for index in order),
-        sample_counts=tuple(int(sample_counts[index]) for index in order),
-        prototypes=rows.take(order, axis=0).tobytes(),
+        dimension=dimension or len(mean) // 4,
+        classes=tuple(labels),
+        sample_counts=tuple(counts),
+        prototypes=rows,
         tags={str.__str__(key): str.__str__(tags[key]) for key in sorted(tags)} if tags else {},
-        unlabelled_mean=mean.tobytes(),
+        unlabelled_mean=mean,
         unlabelled_count=int(unlabelled_count or 0),
     )
 
@@ -219,7 +225,7 @@ def encode_canonical(upload: Upload) -> bytes:
         _CANONICAL_HEADER.pack(magic, upload.dimension, class_count, len(upload.tags)),
         struct.pack(f"<{class_count}B{len(counts)}I", *upload.classes, *counts),
     ]
-    for text in (upload.space, *(text for tag in sorted(upload.tags.items()) for text in tag)):
+    for text in itertools.chain([upload.space], *sorted(upload.tags.items())):
         encoded = text.encode()
         parts += (_STRING_LENGTH.pack(len(encoded)), encoded)
     parts += (upload.prototypes, upload.unlabelled_mean)
@@ -299,7 +305,7 @@ def _parse_rows(rows: bytes | list[bytes] | list[list[float]], class_count: int)
             _reject_upload(
                 f"prototypes has {len(rows)} bytes, which is not {class_count} float32 rows"
             )
-        return np.frombuffer(rows, "<f4").reshape(class_count, -1)
+        return np.ndarray((class_count, len(rows) // (4 * class_count)), _FLOAT32, rows)
     if len(rows) != class_count:
         _reject_upload(f"prototypes has {len(rows)} rows, but classes has {class_count} entries")
     if class_count > limits.CLASS_COUNT:
@@ -355,25 +361,26 @@ def _validate_tags(tags: Mapping[str, str]) -> None:
             )
 
 
-def _convert_prototypes(prototypes: ArrayLike, class_count: int) -> NDArray[np.float32]:
+def _convert_prototypes(prototypes: ArrayLike, class_count: int) -> tuple[bytes, int]:
+    """Return the rows as float32, and their dimension."""
     values = np.asarray(prototypes)
     if class_count == 0 and values.shape[:1] == (0,):
-        return np.empty((0, 0), "<f4")
+        return b"", 0
     if values.ndim != 2 or len(values) != class_count:
         _reject_upload(f"prototypes has shape {values.shape}; expected {class_count} rows")
     if not 1 <= values.shape[1] <= limits.MAX_DIMENSION:
         _reject_upload(
             f"prototypes has dimension {values.shape[1]}; expected 1 to {limits.MAX_DIMENSION}"
         )
-    return _convert_floats("prototypes", values)
+    return _convert_floats("prototypes", values), values.shape[1]
 
 
 def _convert_unlabelled_mean(
     mean: ArrayLike | None, row_count: int | None, dimension: int
-) -> NDArray[np.float32]:
+) -> bytes:
     """`dimension` is that of the prototypes, or 0 if there are none."""
     if mean is None and row_count is None:
-        return np.empty(0, "<f4")
+        return b""
     if mean is None or row_count is None:
         _reject_upload(
             "unlabelled_mean and unlabelled_count must both be present or both be absent"
@@ -393,7 +400,12 @@ def _convert_unlabelled_mean(
     return _convert_floats("unlabelled_mean", values)
 
 
-def _convert_floats(name: str, values: NDArray[np.generic]) -> NDArray[np.float32]:
+def _convert_floats(name: str, values: NDArray[np.generic]) -> bytes:
+    if values.dtype == _FLOAT32:
+        # Only these high bytes can start an infinity, a NaN or -0.0.
+        high_bytes = (content := values.tobytes())[3::4]
+        if 0x7F not in high_bytes and 0xFF not in high_bytes and 0x80 not in high_bytes:
+            return content
     # Adding zero turns -0.0 into 0.0, which JSON encoders do not all preserve.
     with np.errstate(all="ignore"):
         rows: NDArray[np.float32] = values.astype("<f4", copy=False) + np.float32(0)
@@ -401,4 +413,4 @@ def _convert_floats(name: str, values: NDArray[np.generic]) -> NDArray[np.float3
         position = tuple(np.argwhere(~np.isfinite(rows))[0])
         subscripts = "".join(f"[{index}]" for index in position)
         _reject_upload(f"{name}{subscripts} is {values[position]}; expected a finite float32")
-    return rows
+    return rows.tobytes()

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import DeltaBase
+from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.disk import (
     READ_TIMEOUT_SECONDS,
     ReadRequest,
@@ -30,7 +31,6 @@ from protoblend.storage.parts import (
     join_parts,
     list_part_digests,
 )
-from protoblend.storage.records import hash_holding_gil
 from protoblend.storage.segments import SegmentKey, SegmentKind
 from protoblend.storage.uploads import PayloadReference
 
@@ -200,7 +200,7 @@ class Replicator:
                 request = ReadRequest(key, list(missing), uses_cache)
                 payloads = await self._request_records(address, request)
             for payload in payloads:
-                if (digest := hash_holding_gil(payload)) in missing:
+                if (digest := compute_digest(payload)) in missing:
                     missing.remove(digest)
                     records[digest] = payload
             answered_names.add(address.name)

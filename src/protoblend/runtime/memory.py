@@ -5,7 +5,8 @@ import os
 
 # Only glibc has it. musl returns large blocks at once.
 _malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
-_M_ARENA_MAX = -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_MAX_MMAP_THRESHOLD_BYTES = 32 << 20
 
 
 def share_allocator_arenas() -> None:
@@ -15,6 +16,13 @@ def share_allocator_arenas() -> None:
     """
     if _malloc_trim and "MALLOC_ARENA_MAX" not in os.environ:
         ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+
+
+def keep_free_memory() -> None:
+    """Reuse freed blocks until `release_free_memory`. A page fault costs more than a copy."""
+    if _malloc_trim:
+        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, _MAX_MMAP_THRESHOLD_BYTES)
+        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, -1)
 
 
 def release_free_memory() -> None:

@@ -4,11 +4,11 @@ A record is the magic bytes, a u32 payload size, the payload's SHA-256 and the p
 skips a torn or damaged record and resumes at the next magic bytes, so damage stays local.
 """
 
-import hashlib
+import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
 
-from protoblend.protocol.uploads import CANONICAL_MAGICS, MAX_CANONICAL_SIZE_BYTES
+from protoblend.protocol.uploads import CANONICAL_MAGICS, MAX_CANONICAL_SIZE_BYTES, compute_digest
 from protoblend.storage.blocks import read_range
 
 RECORD_MAGIC = b"\xf7PBSEG1\n"
@@ -17,12 +17,9 @@ _HEADER = struct.Struct("<8sI32s")
 # ones that cannot be uploads, which makes it linear.
 # See journal/bugs/bug-forged-headers-make-scan-quadratic.md.
 _MAX_OVERLAP_COUNT = 8
-# A thread that releases the GIL waits up to 0.5 ms for it behind a busy event loop. So a scan reads
-# large blocks, and hashes in parts below the size at which hashlib releases the GIL.
 _BLOCK_SIZE_BYTES = 4 << 20
-_HASH_PART_SIZE_BYTES = 2047
 # Records that are at most this far apart share one read.
-_MAX_GAP_SIZE_BYTES = 128 << 10
+_MAX_GAP_SIZE_BYTES = 32 << 10
 
 # Payloads by digest.
 Records = Mapping[bytes, bytes]
@@ -30,6 +27,8 @@ Records = Mapping[bytes, bytes]
 Location = tuple[int, int]
 # By digest.
 Locations = dict[bytes, Location]
+# A location, with the unverified header and payload there.
+RawRecord = tuple[Location, bytes, bytes]
 
 
 def encode_records(records: Records, offset: int) -> tuple[list[bytes], Locations]:
@@ -41,15 +40,6 @@ def encode_records(records: Records, offset: int) -> tuple[list[bytes], Location
         locations[digest] = (offset + _HEADER.size, len(payload))
         offset += _HEADER.size + len(payload)
     return parts, locations
-
-
-def hash_holding_gil(payload: bytes | memoryview) -> bytes:
-    if len(payload) > _BLOCK_SIZE_BYTES:
-        return hashlib.sha256(payload).digest()
-    view, hasher = memoryview(payload), hashlib.sha256()
-    for start in range(0, len(view), _HASH_PART_SIZE_BYTES):
-        hasher.update(view[start : start + _HASH_PART_SIZE_BYTES])
-    return hasher.digest()
 
 
 class _BlockReader:
@@ -82,19 +72,28 @@ class _BlockReader:
         return None
 
 
-def read_records(
-    descriptor: int, locations: list[Location]
-) -> Iterator[tuple[Location, bytes | None, bytes]]:
-    """Yield each location with its record's digest and payload. A damaged one has no digest."""
-    for group in _group_locations(locations):
-        start = group[0][0] - _HEADER.size
-        block = read_range(descriptor, max(map(sum, group)) - start, start)
-        for offset, size_bytes in group:
-            payload = block[offset - start : offset - start + size_bytes]
-            digest = hash_holding_gil(payload)
-            header = _HEADER.pack(RECORD_MAGIC, size_bytes, digest)
-            is_intact = block.startswith(header, offset - start - _HEADER.size)
-            yield (offset, size_bytes), digest if is_intact else None, payload
+def read_records(descriptor: int, locations: list[Location]) -> Iterator[RawRecord]:
+    groups = _group_locations(locations)
+    starts = [group[0][0] - _HEADER.size for group in groups]
+    sizes = [max(map(sum, group)) - start for group, start in zip(groups, starts, strict=True)]
+    # The device then works on all ranges at once.
+    for start, size_bytes in zip(starts[1:], sizes[1:], strict=True):
+        os.posix_fadvise(descriptor, start, size_bytes, os.POSIX_FADV_WILLNEED)
+    for group, start, block_size_bytes in zip(groups, starts, sizes, strict=True):
+        block = read_range(descriptor, block_size_bytes, start)
+        for location in group:
+            offset = location[0] - start
+            yield (
+                location,
+                block[offset - _HEADER.size : offset],
+                block[offset : offset + location[1]],
+            )
+
+
+def verify_record(header: bytes, payload: bytes) -> bytes | None:
+    """Return the record's digest, or None if it is damaged."""
+    digest = compute_digest(payload)
+    return digest if header == _HEADER.pack(RECORD_MAGIC, len(payload), digest) else None
 
 
 def _group_locations(locations: list[Location]) -> list[list[Location]]:
@@ -155,7 +154,7 @@ def scan_records(
                 or reader.find_magic(start, end) is None
             )
         ):
-            if hash_holding_gil(reader.read_bytes(start, size_bytes)) == digest:
+            if compute_digest(reader.read_bytes(start, size_bytes)) == digest:
                 locations[digest] = start, size_bytes
                 # A torn record passes its check if the next one begins with its missing bytes.
                 offset, search_offset = end, offset + 1

@@ -8,12 +8,13 @@ whole file, raises `OSError`: the record may still be intact.
 
 import contextlib
 import errno
+import functools
 import os
 import shutil
 import threading
 import time
 import weakref
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 
@@ -21,11 +22,14 @@ from protoblend.runtime.files import create_directory, sync_path, write_file
 from protoblend.storage.blocks import DISK_BLOCK_SIZE_BYTES
 from protoblend.storage.index import FileVersion, SegmentIndex, get_prefix
 from protoblend.storage.records import (
+    Location,
     Locations,
+    RawRecord,
     Records,
     encode_records,
     read_records,
     scan_records,
+    verify_record,
 )
 
 _Identifier = TypeVar("_Identifier")
@@ -114,7 +118,7 @@ class SegmentStore:
         if not is_read_only:
             create_directory(directory)
         # One writer at a time for each file: Linux reports a failed fsync to only one caller.
-        self._locks = weakref.WeakValueDictionary[SegmentKey, "threading.Lock"]()
+        self._locks = weakref.WeakValueDictionary[Hashable, "threading.Lock"]()
         # The segments in which a read has found damage since `verify_segment` last scanned them.
         self.damaged_keys: set[SegmentKey] = set()
         # When a read of the disk last returned, on the monotonic clock.
@@ -152,14 +156,15 @@ class SegmentStore:
         """Return those of `digests` that are intact."""
         with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
             prefixes, lock = {digest: get_prefix(digest) for digest in digests}, self._get_lock(key)
+            read = functools.partial(read_records, file.fileno())
             # Reads that waited for a stalled append would take every disk thread.
             if lock.locked() and (index := self._indexes.get(key)):
-                records = dict(self._iterate_records(key, file.fileno(), index, prefixes, bytes))
+                records = dict(self._iterate_records(key, read, index, prefixes, bytes))
                 if len(records) == len(prefixes):
                     return records
             with lock:
                 index = self._load_index(key, file.fileno())
-            return dict(self._iterate_records(key, file.fileno(), index, prefixes, bytes))
+            return dict(self._iterate_records(key, read, index, prefixes, bytes))
         return {}
 
     def confirm_records(
@@ -170,17 +175,23 @@ class SegmentStore:
         `index` may be outdated, so that a confirmation does not wait for an append.
         """
         with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
-            _evict_page_cache(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+
+            def read_device(locations: list[Location]) -> list[RawRecord]:
+                # Another thread's eviction would discard the pages that this one has requested.
+                with self._get_lock((key, "confirmation")):
+                    _evict_page_cache(file.fileno())
+                    return list(read_records(file.fileno(), locations))
+
             expected = {prefix: prefix for prefix in prefixes}
-            records = self._iterate_records(key, file.fileno(), index, expected, get_prefix)
+            records = self._iterate_records(key, read_device, index, expected, get_prefix)
             return {prefix for prefix, _ in records}
         return set()
 
     def _iterate_records(
         self,
         key: SegmentKey,
-        descriptor: int,
+        read: Callable[[list[Location]], Iterable[RawRecord]],
         index: SegmentIndex,
         prefixes: Mapping[_Identifier, int],
         identify: Callable[[bytes], _Identifier],
@@ -189,9 +200,9 @@ class SegmentStore:
         remaining = {name: index.iterate_locations(prefix) for name, prefix in prefixes.items()}
         # A later pass tries the next copy of each damaged record.
         while locations := [found for each in remaining.values() if (found := next(each, None))]:
-            for (offset, _), digest, payload in read_records(descriptor, locations):
+            for (offset, _), header, payload in read(locations):
                 self._record_progress()
-                if digest is None:
+                if (digest := verify_record(header, payload)) is None:
                     index.damaged_offsets.add(offset)
                     self.damaged_keys.add(key)
                 elif remaining.pop(name := identify(digest), None):
@@ -393,7 +404,7 @@ class SegmentStore:
     def _get_index_path(self, key: SegmentKey) -> Path:
         return self.directory / f"{key.number}.{key.kind}-index"
 
-    def _get_lock(self, key: SegmentKey) -> threading.Lock:
+    def _get_lock(self, key: Hashable) -> threading.Lock:
         with self._indexes_lock:
             return self._locks.setdefault(key, threading.Lock())
 

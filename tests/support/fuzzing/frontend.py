@@ -73,7 +73,7 @@ class AcceptingState:
             case messages.Refuse():
                 check_refusal(query.failure)
                 request.send_response(query.failure.code.status, {})
-            case messages.ProbeUpload() | messages.PutDelta():
+            case messages.ProbeUpload() | messages.PutDigest():
                 handle_reply(messages.ContentRequest(2, query.base and BASE))
             case messages.GetBlend():
                 self.is_accepted = True

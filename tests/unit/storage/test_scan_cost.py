@@ -38,7 +38,7 @@ def test_a_payload_with_magic_bytes_that_a_release_stored_is_found_after_a_torn_
 
 
 def test_headers_in_a_torn_payload_are_not_each_hashed(tmp_path, monkeypatch):
-    def hash_and_count(payload, hash_payload=records.hash_holding_gil):
+    def hash_and_count(payload, hash_payload=records.compute_digest):
         sizes_bytes.append(len(payload))
         return hash_payload(payload)
 
@@ -46,7 +46,7 @@ def test_headers_in_a_torn_payload_are_not_each_hashed(tmp_path, monkeypatch):
     header = encode_record(b"")[:8] + struct.pack("<I", len(intact_payload)) + bytes(32)
     content = encode_record(500 * header)[:-10] + encode_record(intact_payload)
     (tmp_path / "segment").write_bytes(content)
-    monkeypatch.setattr(records, "hash_holding_gil", hash_and_count)
+    monkeypatch.setattr(records, "compute_digest", hash_and_count)
     with (tmp_path / "segment").open("rb") as file:
         assert list(records.scan_records(file.fileno(), len(content))) == [
             compute_digest(intact_payload)

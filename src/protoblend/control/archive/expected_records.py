@@ -70,12 +70,6 @@ class UploadLister:
         return _References(digests, is_exhaustive)
 
 
-async def select_digests(receipts: RoundReceipts, rows: range, payload_round: int) -> list[bytes]:
-    """Return the digests of those of `rows` whose payloads are in the segment `payload_round`."""
-    assert payload_round == receipts.record.round
-    return await asyncio.to_thread(receipts.list_stored_digests, rows.start, rows.stop)
-
-
 async def _load_receipts(
     follower: LogFollower, archive: ReceiptArchive, round_number: int
 ) -> RoundReceipts | Manifest | None:

@@ -9,7 +9,7 @@ import math
 import time
 from collections.abc import Iterable, Iterator, Sequence
 
-from protoblend.control.archive.expected_records import UploadLister, select_digests
+from protoblend.control.archive.expected_records import UploadLister
 from protoblend.control.archive.manifests import ReceiptArchive
 from protoblend.control.archive.reader import RecordReader
 from protoblend.control.archive.retention import list_retained_segments
@@ -241,7 +241,7 @@ class Repairer:
             check.checked_row_count, check.settled_row_count = 0, row_count
         rows = range(check.checked_row_count, check.settled_row_count)
         check.settled_row_count = row_count
-        expected = await select_digests(receipts, rows, key.number)
+        expected = await asyncio.to_thread(receipts.list_stored_digests, rows.start, rows.stop)
         missing = await self._find_missing(key, expected, is_forced=is_forced)
         check.index_id = index_id if rows.start else (await self._summarize_index(key)).identifier
         check.scrub_time = math.inf if is_forced else check.scrub_time

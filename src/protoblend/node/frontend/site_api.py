@@ -144,7 +144,7 @@ class SiteApi:
         if key.round == status.open_round and request.connection.is_trusted and base is None:
             self._read_upload(request, key, messages.ContentRequest(status.algorithm_version, None))
         elif key.round == status.open_round and request.is_body_complete and base and digest:
-            query = messages.PutDelta(key.round, key.sequence, base, digest)
+            query = messages.PutDigest(key.round, key.sequence, base, digest)
             self._send_upload(request, key, query)
         else:
             probe = messages.ProbeUpload(key.round, key.sequence, base)
@@ -165,16 +165,24 @@ class SiteApi:
                     self._state.run_step, request, self._read_upload, request, key, expected
                 )
                 return
-            content = upload_content.decode_content(request, expected)
+            upload, payload, digest = upload_content.decode_request(request, expected)
         except ProblemError as error:
             request.discard_body()
             self._refuse_request(request, key.site_id, error)
             return
+        request.on_body_progress = None
+        # The state process asks for the content if this guess is wrong.
+        if digest == request.connection.upload_digest and not request.call_count:
+            self._send_upload(
+                request, key, messages.PutDigest(key.round, key.sequence, None, digest)
+            )
+            return
         request.discard_body()
+        content = upload_content.create_content(upload, payload, digest, expected.algorithm_version)
         self._send_upload(request, key, messages.PutUpload(key.round, key.sequence, content))
 
     def _send_upload(
-        self, request: Request, key: _UploadKey, query: messages.PutUpload | messages.PutDelta
+        self, request: Request, key: _UploadKey, query: messages.PutUpload | messages.PutDigest
     ) -> None:
         self._admission.start_upload()
         self._state.send_call(
@@ -195,6 +203,7 @@ class SiteApi:
         if isinstance(reply, messages.ContentRequest):
             self._read_upload(request, key, reply)
             return
+        request.connection.upload_digest = reply.digest
         if reply.is_new:
             self._admission.record_commit(time.monotonic() - start_time)
         _send_receipt(request, key, reply)

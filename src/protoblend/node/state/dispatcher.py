@@ -66,8 +66,8 @@ class Dispatcher:
         match message.query:
             case messages.PutUpload() as query:
                 self._ingest.put_upload(call, query)
-            case messages.PutDelta() as query:
-                self._ingest.put_delta(call, query)
+            case messages.PutDigest() as query:
+                self._ingest.put_digest(call, query)
             case messages.ProbeUpload() as query:
                 self._ingest.probe_upload(call, query)
             case messages.GetBlend() as query:

@@ -106,7 +106,9 @@ class SiteLifecycle:
     def _pace_batches(self) -> None:
         is_short_of_cpu = self.should_defer_maintenance() or self._front_ends.is_saturated()
         self._pacer.record_sample(STATUS_INTERVAL_SECONDS, is_short_of_cpu=is_short_of_cpu)
-        self._follower.batch_interval_seconds = self._pacer.get_interval_seconds()
+        state = self._follower.current_state
+        site_count = len(state.sites) if state else 0
+        self._follower.batch_interval_seconds = self._pacer.get_interval_seconds(site_count)
 
     def _send_status(self) -> None:
         state = self._follower.current_state

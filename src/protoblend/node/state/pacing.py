@@ -9,6 +9,8 @@ them from handshakes and the kernel when they are not. See journal/receipt-laten
 _GRACE_SECONDS = 1.0
 _RAMP_SECONDS = 2.0
 MAX_BATCH_INTERVAL_SECONDS = 0.15
+# A large fleet's uploads never pause, so unpaced batches would use cores all the time.
+_FULLY_PACED_SITE_COUNT = 200_000
 
 
 class BatchPacer:
@@ -22,6 +24,7 @@ class BatchPacer:
         )
         self._excess_seconds = min(max(seconds, 0), _GRACE_SECONDS + _RAMP_SECONDS)
 
-    def get_interval_seconds(self) -> float:
+    def get_interval_seconds(self, site_count: int = 0) -> float:
         fraction = max(self._excess_seconds - _GRACE_SECONDS, 0) / _RAMP_SECONDS
+        fraction = max(fraction, min(site_count / _FULLY_PACED_SITE_COUNT, 1))
         return fraction * MAX_BATCH_INTERVAL_SECONDS

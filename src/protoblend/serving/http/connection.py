@@ -135,11 +135,12 @@ class Request:
             timer = loop.call_later(delay_seconds, self.send_response, status, headers, body)
             self.on_abort = timer.cancel
             return
-        lines = [_STATUS_LINES[status], _format_date_header(int(time.time()))]
-        lines += [f"{name}: {value}\r\n" for name, value in headers.items()]
+        head = _STATUS_LINES[status] + _format_date_header(int(time.time()))
+        for name, value in headers.items():
+            head += f"{name}: {value}\r\n"
         if status != 204:
-            lines.append(f"Content-Length: {len(body)}\r\n")
-        self.send_head("".join(lines).encode(), b"" if self.method == b"HEAD" else body)
+            head += f"Content-Length: {len(body)}\r\n"
+        self.send_head(head.encode(), b"" if self.method == b"HEAD" else body)
         self.finish()
 
     def send_head(self, head: bytes, body: bytes = b"") -> None:
@@ -211,6 +212,7 @@ class HttpConnection(asyncio.Protocol):
         "is_writing_paused",
         "limits",
         "on_writable",
+        "upload_digest",
     )
 
     def __init__(
@@ -226,6 +228,8 @@ class HttpConnection(asyncio.Protocol):
         self.is_authenticated = False
         # Whether the state process accepted the token of the latest site request.
         self.is_trusted = False
+        # The digest of the last receipt on this connection.
+        self.upload_digest = b""
         self.is_draining = False
         # Called when the client reads again, after `is_writing_paused` was true.
         self.on_writable: Callable[[], None] | None = None

@@ -60,6 +60,8 @@ def create_broken_body_error() -> ProblemError:
 def decode_body(body: bytes, content_encoding: str) -> bytes:
     """Undo the Content-Encoding, and enforce the size limit before and after."""
     validate_body_size(len(body))
+    if content_encoding == "identity":
+        return body
     codings = [name for name in split_list(content_encoding) if name != "identity"]
     if not codings:
         return body

@@ -79,13 +79,13 @@ class PutUpload(_Message):
     content: UploadContent
 
 
-class PutDelta(_Message):
-    """Answered by `ReceiptReply` if the delta changes nothing, or else by `ContentRequest`."""
+class PutDigest(_Message):
+    """Answered by `ReceiptReply` if the upload is unchanged, or else by `ContentRequest`."""
 
     round: int
     sequence: int
-    base: tuple[int, int]
-    # The digest that the site has named.
+    base: tuple[int, int] | None
+    # With `base`, the digest that the site has named. Otherwise that of the validated body.
     upload_digest: bytes
 
 
@@ -111,7 +111,7 @@ class Refuse(_Message):
     failure: Failure
 
 
-Query = GetRound | ProbeUpload | PutUpload | PutDelta | GetReceipt | GetBlend | Refuse
+Query = GetRound | ProbeUpload | PutUpload | PutDigest | GetReceipt | GetBlend | Refuse
 
 
 class Call(_Message):
