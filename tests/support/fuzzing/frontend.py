@@ -1,17 +1,23 @@
 """Fuzz targets for a front end: HTTP, the site routes, and the channel to the state process."""
 
+import asyncio
+import contextlib
 import gzip
 import re
 
 import msgspec
 
 from protoblend.ingest.admission import UploadAdmission
+from protoblend.ingest.storage.links import LinkRequest
 from protoblend.node.frontend.site_api import SiteApi
 from protoblend.protocol import uploads
 from protoblend.protocol.deltas import UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
+from protoblend.replication.disk import StoreRequest
 from protoblend.serving.ipc import messages
+from protoblend.serving.ipc.rpc import RpcChannel
+from protoblend.storage.segments import SegmentKey
 from tests.support.fuzzing.protocol import BASE, BLEND, UPLOADS, check_refusal
 from tests.support.fuzzing.target import Target
 from tests.support.http_connection import open_connection
@@ -109,6 +115,28 @@ def check_gateway_frame(frame):
     return True
 
 
+def check_link_frame(frame):
+    """Another node's bytes either end the link, or become a request that can be stored."""
+    requests = []
+
+    async def record_request(request):
+        requests.append(request)
+
+    async def receive_frame():
+        channel = RpcChannel("node", LinkRequest, record_request)
+        content = len(frame).to_bytes(4, "little") + frame
+        channel.get_buffer(0)[: len(content)] = content
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            channel.buffer_updated(len(content))
+        await asyncio.sleep(0)
+
+    asyncio.run(receive_frame())
+    for message in requests:
+        assert isinstance(message.request.key.number, int)
+        assert all(isinstance(payload, bytes) for payload in message.request.records.values())
+    return bool(requests)
+
+
 def format_upload_request(body, headers):
     head = b"PUT /v1/sites/bus-1/rounds/1/uploads/2 HTTP/1.1\r\nHost: n\r\n"
     head += b"Content-Length: %d\r\n" % len(body)
@@ -147,8 +175,11 @@ GATEWAY_MESSAGES = [
     messages.Cancellation(1),
     messages.FrontEndReport(3, {}),
 ]
+STORE_REQUEST = StoreRequest(SegmentKey("uploads", 1), {bytes(32): BASE[:40]}, [(1, 2)])
+LINK_MESSAGES = [[0, 1, LinkRequest("cluster", STORE_REQUEST)], [3, 2], [1, 1, None]]
 
 TARGETS = {
+    "link-frame": Target([msgspec.msgpack.encode(LINK_MESSAGES)], check_link_frame, 1000),
     "http": Target(HTTP_STREAMS, check_http, 1000),
     "site-request": Target(SITE_REQUESTS, check_site_request, 1000),
     "gateway-frame": Target([msgspec.msgpack.encode(GATEWAY_MESSAGES)], check_gateway_frame, 1000),

@@ -124,3 +124,17 @@ def test_a_tag_that_is_added_later_gives_the_digest_of_the_node():
     upload.tags["building"] = "north"
     received = uploads.decode_upload(uploads.encode_upload(upload), MSGPACK_MEDIA_TYPE)
     assert uploads.compute_upload_digest(upload) == uploads.compute_upload_digest(received)
+
+
+@pytest.mark.parametrize("low_bits", [0, 1, 0x7FFFFF, 0x800000, 0xFFFFFF])
+def test_float32_rows_with_any_high_byte_are_treated_as_float64_rows(low_bits):
+    def convert_rows(rows):
+        try:
+            return uploads.create_upload("test", [3, 1], [9, 9], rows).prototypes
+        except ProblemError as error:
+            return error.detail
+
+    for high_byte in range(256):
+        rows = np.array([[1], [high_byte << 24 | low_bits]], "<u4").view("<f4")
+        with np.errstate(invalid="ignore"):
+            assert convert_rows(rows) == convert_rows(rows.astype(np.float64))

@@ -22,3 +22,9 @@ def test_a_lasting_shortage_raises_the_interval_to_its_maximum_despite_idle_mome
 
 def test_pacing_ends_within_two_seconds_however_long_the_shortage_was():
     assert list_intervals(1000 * [True] + 8 * [False])[-1] == 0
+
+
+def test_only_a_large_fleet_is_paced_without_a_shortage():
+    intervals = [BatchPacer().get_interval_seconds(count) for count in (4000, 10**6)]
+    assert intervals[0] < 0.005
+    assert intervals[1] == MAX_BATCH_INTERVAL_SECONDS

@@ -1,0 +1,58 @@
+"""When a write of the storage process counts for its disk."""
+
+import asyncio
+import pickle
+import socket
+from unittest.mock import Mock
+
+import pytest
+
+from protoblend.ingest.storage import messages, server
+from protoblend.protocol.uploads import compute_digest
+from protoblend.replication.disk import SegmentDisk, StoreRequest
+from protoblend.storage.segments import SegmentKey, SegmentStore
+from tests.support.scripted import Clock, Gate
+
+REQUEST = StoreRequest(SegmentKey("uploads", 1), {compute_digest(b"payload"): b"payload"})
+
+
+@pytest.fixture
+async def storage(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "time", Clock())
+    handover, other_end = socket.socketpair()
+    with handover, other_end:
+        disk = SegmentDisk("a", SegmentStore(tmp_path), 0)
+        yield server.StorageServer(Mock(), Mock(), disk, handover)
+        asyncio.get_running_loop().remove_reader(handover.fileno())
+
+
+@pytest.mark.parametrize(("later_id", "expected"), [("old", "old"), ("new", None), (None, None)])
+async def test_a_write_counts_only_if_the_disk_keeps_its_identifier(
+    storage, monkeypatch, later_id, expected
+):
+    monkeypatch.setattr(server, "_PING_TIMEOUT_SECONDS", 0.01)
+    await storage.answer_request(messages.Ping("old"))
+    write = asyncio.create_task(storage._store_records(REQUEST))
+    async with Gate(storage._disk, "_write_records").hold(asyncio.wait([write])):
+        await storage.answer_request(messages.Ping(later_id))
+    assert write.result().disk_id == expected
+
+
+@pytest.mark.parametrize("is_pinged", [False, True])
+async def test_a_write_waits_for_a_silent_state_process(storage, monkeypatch, is_pinged):
+    monkeypatch.setattr(server, "_PING_TIMEOUT_SECONDS", 60 if is_pinged else 0.01)
+    await storage.answer_request(messages.Ping("disk"))
+    server.time.seconds += 2
+    write = asyncio.create_task(storage._store_records(REQUEST))
+    await asyncio.sleep(0.05)
+    if is_pinged:
+        assert not write.done()
+        await storage.answer_request(messages.Ping("disk"))
+    assert (await write).disk_id == ("disk" if is_pinged else None)
+
+
+async def test_the_error_of_a_store_call_keeps_its_number(storage, tmp_path):
+    (tmp_path / "1.uploads").mkdir()
+    arguments = SegmentDisk.call_store, "list_digests", (REQUEST.key,)
+    result = await storage.answer_request(messages.DiskCall(pickle.dumps(arguments)))
+    assert isinstance(pickle.loads(result), IsADirectoryError)
