@@ -71,6 +71,14 @@ The noise left in a prototype of 600 samples, in standard deviations, is larger 
 | First noise | 0.02 | 0.02 | 0.02 | 0.08 | 0.20 | 0.15 |
 | Now | 0.03 | 0.03 | 0.07 | 0.18 | 0.10 | 0.18 |
 
+### A later bug: `is_copy` discarded the best blends
+
+The threshold 0.8 assumed that an independent blend has the ratio 1 or more. But the test first subtracts the common offset, which
+leaves `1 - 1 / C` of the variance with `C` classes. With two classes, 12 samples each and 24 or 64 features, 44% and 38% of the
+blends of identical rooms were ignored, against 19% and 6% at 0.6 (16 seeds). Ignoring them cost 15% to 18% of MAE. The ratio now has
+that factor. Its median is then 0.4 to 0.8 for copies and 0.95 to 1.7 for identical rooms, with 2 to 10 classes of 12 samples,
+and 8 to 64 features. With 3 samples in a class, most copies pass either test.
+
 ## Other options
 
 Only the first was built. The terms were not measured one at a time.
@@ -83,7 +91,11 @@ Only the first was built. The terms were not measured one at a time.
 | New weights in each upload | Several weightings of one block split it, and so would give up the guarantee for corrections and resets |
 | Noise in a custom encoder's input, as the difference of the outputs for `x + n` and `x - n` | It would keep the error of a wide embedding near 0.5 in any number of blocks. It triples the encoding, and feeds the encoder values outside its domain |
 
-## What no design can hide
+## What remains
+
+Only the last case has a proof. The first three arguments leave gaps: a continuous function need not be invertible, and they
+assume unbiased noise that a site chooses from one block. So each keeps an expected failure, and so does the wide embedding, for
+which the table above has a fix.
 
 **Other values after deletions.** A new state sees three rows and nothing else. If their prototype is unbiased, its average over
 fresh noise tends to their mean, and four such means give four rows. Noise that follows from the rows is not fresh, but it must then be
@@ -93,7 +105,8 @@ A continuous one can be inverted, and a piecewise constant one is the biased gri
 
 **Guessable rows after deletions.** Whatever survives a deletion is a known function of the rows. Unlimited deletions show
 that function's value, and an observer compares it with that of every possible block. Only equal values for several
-blocks can hide one, and four overlapping blocks resolve equal means.
+blocks can hide one, and four overlapping blocks resolve equal means. An independent test found 12 of 12 blocks of 4 binary
+features after 40 deletions each. The exact mean of 0.3.1 identifies 31% of them.
 
 **Correlated features in many blocks.** Let the rows lie in `r` of `D` dimensions, which the observer knows. Three rows show the site only
 their plane. Of noise outside that plane, the observer's projection keeps the share `r / D` on average. Noise within it moves the

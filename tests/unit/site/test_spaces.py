@@ -13,8 +13,6 @@ from tests.support.onnx_models import build_model
 LABELS = np.repeat(np.arange(4), 6)
 FEATURES = 5 + draw_features(LABELS, seed=0)
 ORDERS = [np.random.default_rng(seed).permutation(FEATURE_COUNT) for seed in range(2)]
-# Of a prototype's noise. Another column order moves a prototype by more than 1.
-NOISE_BOUND = 0.4
 WEIGHTS = np.random.default_rng(0).normal(size=(2, FEATURE_COUNT, 6))
 
 
@@ -22,6 +20,7 @@ def get_latest_upload(cluster):
     return cluster.uploads[max(cluster.uploads)]
 
 
+@pytest.mark.usefixtures("disable_noise")
 @pytest.mark.parametrize("kind", ["default", "other names", "encoder.npz", "encoder.onnx"])
 async def test_column_order_changes_no_upload(cluster, call_agent, tmp_path, kind):
     Encoder(WEIGHTS[0], space="named").save(tmp_path / "encoder.npz")
@@ -37,10 +36,10 @@ async def test_column_order_changes_no_upload(cluster, call_agent, tmp_path, kin
         uploads.append(get_latest_upload(cluster))
     assert uploads[0].space == uploads[1].space
     assert (uploads[0].space == create_encoder(FEATURE_COUNT).space) == (kind == "default")
-    np.testing.assert_allclose(*(upload.get_prototypes() for upload in uploads), atol=NOISE_BOUND)
+    np.testing.assert_allclose(*(upload.get_prototypes() for upload in uploads), atol=1e-4)
     if kind == "default":
         expected = FEATURES.reshape(4, 6, -1).mean(axis=1)[:, ORDERS[0]]
-        np.testing.assert_allclose(uploads[1].get_prototypes(), expected, atol=NOISE_BOUND)
+        np.testing.assert_allclose(uploads[1].get_prototypes(), expected, atol=1e-4)
 
 
 async def test_blends_in_another_order_are_forgotten_after_a_cluster_upgrade(cluster, call_agent):

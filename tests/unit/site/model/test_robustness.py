@@ -6,8 +6,10 @@ import pytest
 
 from protoblend.protocol.blends import FleetDeviations
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG
+from protoblend.site.arrays import ClassMeans
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model import SiteModel
+from protoblend.site.model.fit.screening import is_copy
 from tests.support.agent_rows import draw_features
 from tests.support.toy_site import ALL_CLASSES, FEATURE_COUNT, ToySite, create_blend
 
@@ -207,3 +209,15 @@ def test_no_labelled_class_is_taken_for_outliers(labels):
     model = SiteModel(create_encoder(features.shape[1]))
     model.add_samples(features, labels)
     assert model.predict(draw_features(expected, 2)).tolist() == expected
+
+
+@pytest.mark.parametrize("class_count", [2, 4, 10])
+def test_copy_is_distinguished_from_an_identical_room_with_any_number_of_classes(class_count):
+    labels, exact_means = np.arange(class_count), np.zeros((class_count, 256))
+    rows = np.random.default_rng(0).normal(size=(class_count, 30, 256))
+    own = ClassMeans(labels, np.full(class_count, 30.0), rows.mean(axis=1))
+    model = SiteModel(create_encoder(256))
+    model.add_samples(rows.reshape(-1, 256), labels.repeat(30))
+    copied_means = model.build_upload().get_prototypes()
+    assert is_copy(own._replace(means=copied_means), own, lambda rows: rows)
+    assert not is_copy(own._replace(means=exact_means), own, lambda rows: rows)

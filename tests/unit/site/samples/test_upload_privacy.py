@@ -10,10 +10,15 @@ from protoblend import SiteModel, create_encoder
 from protoblend.site.model.shared_mean import DAY_SECONDS
 from protoblend.site.samples import store as samples
 from protoblend.site.state.store import SiteStore
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.samples import Observer
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
+
+
+def expect_leak(reason):
+    return pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=reason)
 
 
 @pytest.fixture(autouse=True)
@@ -157,6 +162,51 @@ def test_noise_that_cannot_be_repeated_averages_out_no_faster_than_documented(
     history, signal_name, min_error
 ):
     assert measure_error(history, signal_name, range(3)) > min_error
+
+
+@pytest.mark.parametrize(
+    ("history_name", "signal_name"),
+    [
+        pytest.param(
+            "100 deletions, rerounded",
+            "64 floats",
+            marks=expect_leak("rerounded_rows_after_deletions: each rounding has other noise"),
+        ),
+        pytest.param(
+            "35 deletions, 7 rows",
+            "common factor",
+            marks=expect_leak("common_factor_in_many_blocks: each block has other weights"),
+        ),
+        pytest.param(
+            "35 deletions, 7 rows",
+            "8 floats in 512",
+            marks=expect_leak("wide_embedding_in_many_blocks: the encoder's input has no noise"),
+        ),
+    ],
+)
+def test_many_deletions_reveal_no_sample(history_name, signal_name):
+    error = measure_error(HISTORIES[history_name], signal_name, range(3))
+    assert np.isfinite(error)
+    with check_promise():
+        assert error > 0.35
+
+
+@expect_leak("guessable_rows_after_deletions: only the noise with a secret averages out")
+def test_many_deletions_do_not_single_out_a_block_of_guessable_rows(monkeypatch):
+    def build_prototype(block):
+        model = SiteModel(create_encoder(4))
+        model.add_samples(block, [1] * 3)
+        return model.build_upload().get_prototypes()[0]
+
+    blocks = np.array([*itertools.combinations(itertools.product([1, 2], repeat=4), 3)])
+    indices = np.random.default_rng(0).choice(len(blocks), 12, replace=False)
+    means = np.array([np.mean([build_prototype(blocks[i]) for _ in range(40)], 0) for i in indices])
+    monkeypatch.setattr("protoblend.site.samples.masking._PROTOTYPE_VARIANCE", 0.0)
+    candidates = np.array([build_prototype(block) for block in blocks])
+    guesses = np.square(means[:, None] - candidates).sum(axis=2).argmin(axis=1)
+    with check_promise():
+        # The exact mean identifies 31% of these blocks.
+        assert np.mean(guesses == indices) < 0.6
 
 
 def test_noise_grows_with_resets_that_removed_samples():

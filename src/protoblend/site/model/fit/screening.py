@@ -57,4 +57,6 @@ def is_copy(blend: ClassMeans, own: ClassMeans, whiten: Whitener) -> bool:
         return False
     differences = whiten(blend.means - members @ own.means / counts[:, None])
     variances = np.square(differences - counts @ differences / counts.sum()).mean(axis=1)
-    return bool(np.median(counts * variances) < _COPY_VARIANCE_RATIO)
+    # Subtracting the common offset removes each class's share of the sampling variance.
+    sampling_variances = 1 / counts - 1 / counts.sum()
+    return bool(np.median(variances / sampling_variances) < _COPY_VARIANCE_RATIO)
