@@ -7,6 +7,9 @@
 **Fix.** Rows are written and synced within a second, but at most every 30 s. A failed write is retried.
 An import logs the labels that matched no row.
 
+**A later bug.** The sync was due only while rows were pending in memory. A read or the hourly expiry wrote them without a sync,
+so the last rows before a pause were never synced. The history now counts the rows since its last sync.
+
 **Cost.** MB a day, from one run each of `python benchmarks/agent.py --sections day` on a busy machine.
 The file system's own journal is not included.
 

@@ -168,7 +168,8 @@ async def test_nothing_confirmed_depends_on_the_periodic_sync(
     assert len(cluster.uploads) == len(earlier_uploads) + 1
 
 
-async def test_running_site_syncs_its_rows(create_site, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_read_first", [False, True])
+async def test_running_site_syncs_its_rows(create_site, tmp_path, monkeypatch, is_read_first):
     def record_sync(path):
         # A power loss keeps only the content that a file had at its last sync.
         synced_contents[path] = path.is_file() and path.read_bytes()
@@ -178,6 +179,9 @@ async def test_running_site_syncs_its_rows(create_site, tmp_path, monkeypatch):
     site = create_site(encoder=ENCODER, state_directory=directory)
     shutil.copytree(directory, tmp_path / "interrupted")
     site.add_unlabelled_rows(create_amplitudes(has_zero=False)[:1], TIMES[:1])
+    if is_read_first:
+        # A read writes the pending rows, as their expiry does, without a sync.
+        site._store.row_history.read_times()
     await wait_until(lambda: directory in synced_contents, 30)
     (tmp_path / "interrupted/rows.bin").write_bytes(synced_contents[directory / "rows.bin"])
     site = create_site(encoder=ENCODER, state_directory=tmp_path / "interrupted")

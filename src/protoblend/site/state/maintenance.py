@@ -51,7 +51,7 @@ async def _write_rows(state: SavedModel, store: SiteStore) -> None:
             store.row_history.sync_rows()
 
     while True:
-        if store.row_history and store.row_history.has_pending_rows:
+        if store.row_history and store.row_history.has_unsynced_rows:
             await asyncio.gather(
                 asyncio.to_thread(sync_rows), asyncio.sleep(ROW_WRITE_INTERVAL_SECONDS)
             )

@@ -73,8 +73,8 @@ class RowHistory:
         # Whether the file has the rows of an earlier model, whose successor is not saved yet.
         self._is_file_obsolete = False
         self._last_interval: int | None = None
-        # The rows that this instance has kept.
-        self.added_count = 0
+        # The rows that this instance has kept, and their number at the start of the last sync.
+        self.added_count = self._synced_count = 0
         self._live_rows = LiveRowTracker()
         # Each row and, if it is live, the time from which the clock has advanced to it.
         self._pending_rows: list[tuple[_Row, float | None]] = []
@@ -82,8 +82,9 @@ class RowHistory:
         self._has_failed = self._has_new_file = False
 
     @property
-    def has_pending_rows(self) -> bool:
-        return bool(self._pending_rows)
+    def has_unsynced_rows(self) -> bool:
+        """A read or an expiry also writes the pending rows, but does not sync them."""
+        return bool(self._pending_rows) or self._synced_count < self.added_count
 
     def add_rows(self, rows: NDArray[np.float32], times: NDArray[np.float64]) -> None:
         """Keep the first row of each interval. A row whose time is NaN is left out."""
@@ -124,6 +125,7 @@ class RowHistory:
 
     def sync_rows(self) -> None:
         """Make the rows outlast a power loss, so that they can be labelled and corrected."""
+        self._synced_count = self.added_count
         self.write_rows()
         with contextlib.suppress(OSError):
             sync_path(self._path)
