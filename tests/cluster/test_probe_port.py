@@ -6,8 +6,11 @@ import signal
 
 import pytest
 
+from protoblend.admin.provisioning.bundles import create_cluster
+from protoblend.admin.provisioning.nodes import add_node
 from protoblend.admin.provisioning.ports import allocate_ports
-from tests.support.cluster import find_children
+from protoblend.config.node import load_node_bundle
+from tests.support.cluster import find_children, run_cli
 
 
 @pytest.fixture(scope="module")
@@ -42,3 +45,17 @@ def test_a_probe_needs_no_front_end(local, port, path):
 @pytest.mark.parametrize("path", ["/metrics", "/v1/rounds/current", "/v1/admin/sites", "/"])
 def test_no_route_that_takes_a_token_is_served_without_tls(local, port, path):
     assert get_status(port, path) == 404
+
+
+def test_a_rehearsal_starts_beside_the_node_that_has_the_port(local, tmp_path, new_directory):
+    run_cli("backup", tmp_path / "backup", "--cluster", local.directory)
+    run_cli("restore", tmp_path / "backup", new_directory, "--nodes=1")
+    assert "probe_port" not in (new_directory / "node1/node.toml").read_text()
+
+
+@pytest.mark.parametrize(("host", "expected_port"), [("a.test:9000", None), ("d.test", 8080)])
+def test_a_new_node_inherits_the_port_only_on_a_host_of_its_own(tmp_path, host, expected_port):
+    hosts = ["a.test", "b.test", "c.test"]
+    cluster = create_cluster(tmp_path, hosts, node_options={"probe_port": 8080})
+    name = add_node(cluster, "worker", host).name
+    assert load_node_bundle(tmp_path / name).config.probe_port == expected_port

@@ -132,7 +132,7 @@ def _create_node_config(
     old_cluster: Cluster, old_bundles: list[NodeBundle], config: ClusterConfig, node: NodeAddress
 ) -> NodeConfig:
     """A node at an old node's address has that node's options, and any other the first node's."""
-    options = bundles.get_shared_options(old_bundles[0]) if old_bundles else {}
+    options = bundles.get_shared_options(old_bundles[0], config, node) if old_bundles else {}
     for bundle in old_bundles:
         if _has_same_address(bundle.config.node, node):
             options = {key: getattr(bundle.config, key) for key in (*options, "listen_host")}

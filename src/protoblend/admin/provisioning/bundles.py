@@ -137,13 +137,14 @@ def create_node_config(
     )
 
 
-def read_node_options(cluster: Cluster) -> dict[str, Any]:
-    """Return the `node.toml` options that a new node takes over from an existing one."""
-    return next(map(get_shared_options, list_bundles(cluster)), {})
-
-
-def get_shared_options(bundle: NodeBundle) -> dict[str, Any]:
+def get_shared_options(
+    bundle: NodeBundle, config: ClusterConfig, node: NodeAddress
+) -> dict[str, Any]:
+    """Return the `node.toml` options that `node` of `config` takes over from `bundle`."""
     fields = msgspec.structs.asdict(bundle.config)
+    if config.is_local or any(other.host == node.host for other in config.nodes if other != node):
+        # Another node on that host may listen on it.
+        fields["probe_port"] = None
     return {key: fields[key] for key in fields.keys() - _NODE_SPECIFIC_FIELDS}
 
 

@@ -23,8 +23,8 @@ from protoblend.admin.provisioning.bundles import (
     AGGREGATOR_COUNTS,
     create_node_config,
     get_hosts,
+    get_shared_options,
     list_bundles,
-    read_node_options,
     update_cluster,
     write_bundle,
     write_generation,
@@ -88,7 +88,8 @@ def add_node(
         public_url = cluster.urls[0]
     if public_url is not None:
         node = set_public_url(node, public_url)
-    options = read_node_options(cluster)
+    bundles = list_bundles(cluster)
+    options = get_shared_options(bundles[0], cluster.config, node) if bundles else {}
     _discard_unlisted_bundle(cluster, node)
     write_bundle(
         authority or load_authority(cluster.directory),
