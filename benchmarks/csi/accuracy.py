@@ -143,7 +143,8 @@ def report_presence(rooms):
     shares = []
     for room, parts in rooms.items():
         peers = [other for name, other in rooms.items() if name != room]
-        labels, _, counts = count_rows([], parts, peers, np.random.default_rng(0))
+        runs = [count_rows([], parts, peers, np.random.default_rng(seed)) for seed in range(3)]
+        labels, _, counts = np.concatenate(runs, axis=1)
         shares.append(np.mean((counts > 0) != (labels > 0)))
         empty, moving = np.mean(counts[labels == 0] > 0), np.mean(counts[labels > 0] == 0)
         print(f"  {room:14} {shares[-1]:.1%}: empty rows {empty:.1%}, others {moving:.1%}")

@@ -14,6 +14,7 @@ from protoblend.site.csi.features import (
     FEATURE_NAMES,
     WINDOW_SECONDS,
     WINDOW_STEP_COUNT,
+    combine_streams,
     compute_features,
 )
 from protoblend.site.csi.packets import Packet
@@ -148,14 +149,14 @@ class CsiExtractor:
 
     def _end_step(self) -> CsiRow | None:
         busiest = max(self._links.values(), key=lambda link: link.activity, default=_Link(""))
-        self.transmitter, streams = busiest.transmitter, [np.empty((0, len(FEATURE_NAMES)))]
+        self.transmitter, streams = busiest.transmitter, list[NDArray[np.float64]]()
         for key, link in list(self._links.items()):
             link.end_step(self._step_time, link.transmitter == self.transmitter)
             link.activity *= _ACTIVITY_DECAY
             if link.idle_step_count > _FORGOTTEN_AFTER_STEP_COUNT:
                 del self._links[key]
             elif link.transmitter == self.transmitter and (bins := binning.join_bins(link.window)):
-                streams.append(compute_features(bins))
+                streams.extend(compute_features(bins))
         self._step_count += 1
         self._step_time = self._start_time + self._step_count * STEP_SECONDS
         if self._step_count < WINDOW_STEP_COUNT:
@@ -164,6 +165,6 @@ class CsiExtractor:
             is_full = len(busiest.history) == stillness.HISTORY_STEP_COUNT
             history = binning.join_bins(busiest.history) if is_full else None
             self._still_score = stillness.compute_still_score(history) if history else None
-        if not len(features := np.concatenate(streams)):
+        if not streams:
             return CsiRow(self._step_time, None)
-        return CsiRow(self._step_time, features.mean(axis=0), self._still_score)
+        return CsiRow(self._step_time, combine_streams(np.array(streams)), self._still_score)

@@ -20,12 +20,16 @@ FEATURE_NAMES = tuple(
         *(f"motion_{round(lag * BIN_SECONDS * 1000)}ms" for lag in _LAGS[1:]),
         *("motion_p10", "motion_p50", "motion_p90", "motion_total", "motion_share"),
         *("decorrelation_80ms", "decorrelation_160ms", "fast_share", "steadiness", "active_share"),
+        *(f"presence_{round(lag * BIN_SECONDS * 1000)}ms" for lag in _LAGS[2:]),
     )
 )
 # The variance of a shape below which nothing counts as motion.
 _VARIANCE_FLOOR = 0.004**2
 # The share of the noise that remains in an estimate of motion.
 _NOISE_SHARE = 0.03
+# The motion at which a presence feature is 0.5. These features saturate, so that the step from an
+# empty room to one person is the same everywhere, and a site without labels finds it.
+_PRESENCE_LEVEL = 0.16
 # The bins of a block, for the features that describe how motion varies within the window.
 _BLOCK_BIN_COUNT = 10
 # A stream needs this many pairs of bins at each lag, and at most this mean time between those of
@@ -36,7 +40,7 @@ Doubles = NDArray[np.float64]
 
 
 def compute_features(bins: Bins) -> Doubles:
-    """Return `[stream, feature]` for the streams that have enough packets."""
+    """Return `[stream, feature]` for the streams with enough packets, without `presence_*`."""
     shapes, offsets = bins.shapes, bins.offsets
     stream_count, bin_count = offsets.shape
     is_filled, subcarrier_counts = ~np.isnan(offsets), bins.is_used.sum(axis=1, keepdims=True)
@@ -81,6 +85,15 @@ def compute_features(bins: Bins) -> Doubles:
         is_active.sum(axis=1) / np.maximum(has_block.sum(axis=1), 1),
     ]
     return np.asarray(np.array(features).T[is_dense])
+
+
+def combine_streams(streams: Doubles) -> Doubles:
+    """Return the row of `FEATURE_NAMES` for the results of `compute_features`."""
+    means = streams.mean(axis=0)
+    # The share keeps the noise of a weak link from counting as presence.
+    share = means[FEATURE_NAMES.index(f"csi{FEATURE_VERSION}_motion_share")]
+    ratios = (means[1 : len(_LAGS) - 1] / _PRESENCE_LEVEL) ** 8 * share**2
+    return np.concatenate([means, ratios / (1 + ratios)])
 
 
 def _subtract_noise(energy: Doubles, noise: Doubles) -> Doubles:
