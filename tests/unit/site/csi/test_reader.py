@@ -75,6 +75,17 @@ def test_a_shorter_record_that_fills_the_gap_of_a_cut_one_is_not_read_as_csi():
     assert describe_packets(read_bytes("intel5300", data)[0]) == [expected[i] for i in (0, 2, 3)]
 
 
+def test_values_that_resemble_a_frame_header_do_not_confirm_a_cut_record():
+    _, *parts = generate_parts("intel5300")
+    parts[2] = parts[2][:100] + struct.pack(">HBB", 129, 0xC1, 8) + parts[2][104:]
+    expected = describe_packets(read_bytes("intel5300", b"".join(parts))[0])
+    parts[1] = parts[1][:-100]
+    assert describe_packets(read_bytes("intel5300", b"".join(parts))[0]) == [
+        expected[0],
+        *expected[2:],
+    ]
+
+
 def test_a_log_line_costs_only_the_packet_that_it_interrupts():
     _, *parts = generate_parts("esp32")
     log = b"I (4711) wifi: bcn_timeout [3]\r\n"

@@ -16,12 +16,14 @@ def split_records(
     header_size: int,
     measure_record: Callable[[bytes, int], int],
     skip_counts: SkipCounts,
+    is_weak_header: Callable[[bytes, int], bool] = lambda buffer, offset: False,
 ) -> Iterator[bytes]:
     """Yield each record that another header or the end of the stream follows directly.
 
     `measure_record(buffer, offset)` returns the size of the record whose header is at `offset`,
     or 0 for an invalid header. A record that has lost or gained bytes does not end at a header. It
-    is skipped, and the search for a header goes on from its second byte.
+    is skipped, and the search for a header goes on from its second byte. A header that
+    `is_weak_header` also occurs by chance within CSI, so its own record must end at a header too.
     """
     buffer, offset, is_synchronized = b"", 0, True
     recent_sizes = collections.deque[int](maxlen=_REMEMBERED_SIZE_COUNT)
@@ -37,6 +39,12 @@ def split_records(
     def is_whole_record(size: int) -> bool:
         if fill_buffer(size + header_size):
             next_size = measure_record(buffer, offset + size)
+            if next_size and is_weak_header(buffer, offset + size):
+                end = size + next_size
+                if fill_buffer(end + header_size):
+                    next_size *= measure_record(buffer, offset + end) > 0
+                else:
+                    next_size *= len(buffer) == offset + end
         elif len(buffer) >= offset + size:
             # The stream ends within the next header, which this record's header completes.
             tail = buffer[offset + size :]

@@ -24,8 +24,8 @@ _RATE_40_MHZ = 0x800
 def read_intel5300_packets(chunks: Chunks, skip_counts: SkipCounts) -> Iterator[Packet]:
     """Antenna pairs are ordered by receiving antenna (A, B, C), and then by spatial stream."""
     clock = UptimeClock()
-    for record in split_records(chunks, _HEADER_SIZE, _measure_record, skip_counts):
-        if record[2] != CSI_CODE:
+    for record in split_records(chunks, _HEADER_SIZE, _measure_record, skip_counts, _is_frame):
+        if _is_frame(record, 0):
             continue
         counter, rx_count, tx_count, permutation, _, rate = HEADER.unpack_from(record, PREFIX.size)
         antennas, indices, shifts = _locate_components(rx_count, tx_count, permutation)
@@ -52,6 +52,10 @@ def _locate_components(
     offsets = offsets[:, np.argsort(antennas)].transpose(1, 2, 0, 3)
     offsets = offsets.reshape(-1, 2 * SUBCARRIER_COUNT).copy()
     return tuple(sorted(antennas)), _HEADER_SIZE + offsets // 8, (offsets % 8).astype(np.uint16)
+
+
+def _is_frame(buffer: bytes, offset: int) -> bool:
+    return buffer[offset + 2] == FRAME_CODE
 
 
 def _measure_record(buffer: bytes, offset: int) -> int:
