@@ -57,7 +57,7 @@ target is the linearizable read's head again.
 
 Inlining gained little, and 0.9 s of the 7.4 is the close's work, which is now spread over the next
 round. The collector was already off. A second, vectorized state machine for replays was not built,
-because two implementations could diverge. A receipt in a checkpoint costs under 1 us, so a large fleet
+because two implementations could diverge. [The only one is now vectorized](state-in-arrays.md). A receipt in a checkpoint costs under 1 us, so a large fleet
 now writes one after 25,000 entries instead of 100,000. With the pause of 150 s, a million sites then
 replay about a third of a round at the close, for about one more checkpoint in a round. `--logged 0.3`
 builds that case. **It was not run at this size.**

@@ -19,7 +19,7 @@ class LatestRounds(SiteRows):
 
     def get(self, site_id: str, default: int = 0) -> int:
         """Return `default` also for a round before a restore, because its blends are not served."""
-        number: int = self.read_row(self._indexes.get(site_id, 0))[0]
+        number: int = self.read_site(site_id)[0]
         return number if number > 0 else default
 
     def get_including_restored(self, site_id: str) -> int:

@@ -36,7 +36,7 @@ class LatestUploads(SiteRows):
         return isinstance(other, LatestUploads) and self._collect() == other._collect()
 
     def get_upload(self, site_id: str) -> LatestUpload | None:
-        fields = self.read_row(self._indexes.get(site_id, 0))
+        fields = self.read_site(site_id)
         return LatestUpload(self.names.spaces.values[fields[0]], *fields[1:]) if fields[0] else None
 
     def select_columns(self, site_ids: Iterable[str], min_payload_round: int) -> ReceiptColumns:

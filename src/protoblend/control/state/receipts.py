@@ -248,13 +248,9 @@ class RoundReceipts:
         space_count = len(self._site_counts.keys() | spaces.tolist())
         if space_count <= MAX_SPACES_PER_ROUND or len(sites) == 1:
             return True
+        # Above the limit, no space may be added, and no site may leave one, which could free it.
         previous = self._heads.rows["space"][sites]
-        return (
-            space_count == len(self._site_counts)
-            and not previous[previous != spaces].any()
-            and len(set(zip(sites.tolist(), spaces.tolist(), strict=True)))
-            == len(set(sites.tolist()))
-        )
+        return space_count == len(self._site_counts) and not previous[previous != spaces].any()
 
     def add_receipts(self, rows: Rows, rules: LimitRules) -> dict[int, UploadOutcome]:
         """Return the outcomes other than `CREATED`, by position in `rows`.

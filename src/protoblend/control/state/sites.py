@@ -55,7 +55,7 @@ class SiteTable(SiteRows, MutableMapping[str, SiteRecord]):
     @overload
     def get(self, site_id: str, /, default: SiteRecord | _Default) -> SiteRecord | _Default: ...
     def get(self, site_id: str, /, default: object = None) -> object:
-        fields = self.read_row(self._indexes.get(site_id, 0))
+        fields = self.read_site(site_id)
         return SiteRecord(*fields[:-1]) if fields[-1] else default
 
     def __getitem__(self, site_id: str) -> SiteRecord:
@@ -73,8 +73,10 @@ class SiteTable(SiteRows, MutableMapping[str, SiteRecord]):
         self.write_site(site_id, *msgspec.structs.astuple(site), True)
 
     def __delitem__(self, site_id: str) -> None:
-        self._site_count = len(self) - (site_id in self)
-        self.write_site(site_id, *self.read_row(0))
+        if site_id not in self:
+            raise KeyError(site_id)
+        self._site_count = len(self) - 1
+        self.write_site(site_id, *self.layout.zero_row)
 
     def __iter__(self) -> Iterator[str]:
         """Yield the sites that are enrolled now, even if the table changes meanwhile."""

@@ -76,6 +76,7 @@ class Layout:
         row_struct = struct.Struct("<" + "".join(codes.values()))
         self.size_bytes = row_struct.size
         self.pack, self.unpack_from = row_struct.pack, row_struct.unpack_from
+        self.zero_row = row_struct.unpack(bytes(row_struct.size))
         self.dtype = np.dtype(
             [
                 (name, f"V{code[:-1]}" if code[-1] in "sp" else f"<{code}")
@@ -98,9 +99,7 @@ class RowBuffer:
         return other
 
     def read_row(self, index: int) -> tuple[Any, ...]:
-        """Row 0 must stay zero, because it stands for those that are not allocated yet."""
-        offset = index * self.layout.size_bytes
-        return self.layout.unpack_from(self._buffer, offset if offset < len(self._buffer) else 0)
+        return self.layout.unpack_from(self._buffer, index * self.layout.size_bytes)
 
     def allocate_rows(self, row_count: int) -> Rows:
         """Return a writable view of the first rows, which is valid until the next allocation."""
@@ -113,7 +112,7 @@ class RowBuffer:
 
 
 class SiteRows(RowBuffer):
-    """One row for each index of `names.sites`."""
+    """One row for each index of `names.sites`. Row 0 stays zero, and stands for unknown sites."""
 
     def __init__(self, names: Names | None = None) -> None:
         super().__init__()
@@ -129,7 +128,11 @@ class SiteRows(RowBuffer):
         return self.allocate_rows(len(self.names.sites.values))
 
     def read_site(self, site_id: str) -> tuple[Any, ...]:
-        return self.read_row(self._indexes.get(site_id, 0))
+        layout = self.layout
+        offset = self._indexes.get(site_id, 0) * layout.size_bytes
+        if 0 < offset < len(self._buffer):
+            return layout.unpack_from(self._buffer, offset)
+        return layout.zero_row
 
     def write_site(self, site_id: str, *fields: object) -> None:
         offset = self.names.sites.intern(site_id) * self.layout.size_bytes

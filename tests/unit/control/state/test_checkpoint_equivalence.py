@@ -189,3 +189,19 @@ def test_withdrawn_sites_leave_their_spaces_to_others(action, feature_level, exp
             assert upload("u") is UploadOutcome.TOO_MANY_SPACES
         assert list(map(upload, "rst")) == [expected, expected, UploadOutcome.TOO_MANY_SPACES]
         state.apply(create_close(round_number))
+
+
+@mock.patch("protoblend.control.state.receipts.MAX_SPACES_PER_ROUND", 2)
+def test_a_space_that_one_receipt_frees_is_new_for_the_next_of_its_batch():
+    state = create_state(commands.FEATURE_LEVEL)
+    tokens = [commands.TokenRecord(site_id, 1, b"v") for site_id in SITE_IDS]
+    state.apply(commands.IssueTokens(key_index=-1, tokens=tokens, cohorts={}))
+    state.apply(commands.ChangeSites(action="exclude", site_ids=["q", "s"]))
+
+    def commit(*uploads):
+        new = [commands.NewReceipt(*key, 1, bytes(32), space, 0) for *key, space in uploads]
+        return state.apply(commands.CommitReceipts(round=1, epoch=0, new=new, unchanged=[]))
+
+    assert commit(("p", 1, "x"), ("q", 1, "y"), ("r", 1, "z")) == [UploadOutcome.CREATED] * 3
+    expected = [UploadOutcome.CREATED, UploadOutcome.TOO_MANY_SPACES]
+    assert commit(("p", 2, "z"), ("s", 1, "x")) == expected
