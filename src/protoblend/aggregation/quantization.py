@@ -43,7 +43,6 @@ Words = NDArray[np.int32]
 # About 7 bits (see `products`), 8 bits, or all that fit: 12 to 16.
 Precision = Literal["narrow", "coarse", "fine"]
 
-_ROUNDING_OFFSET = 1.5 * 2.0**52
 _MIN_SITES_PER_THREAD = 256
 # `[half, lane]`: 1 if the lane's level is in that half of its word.
 _HALF_LANES = (np.arange(LANE_COUNT) >> 1 & 1 == np.arange(2)[:, None]).astype(np.float64)
@@ -254,9 +253,7 @@ def _round_levels(values: Floats, factor: float, levels: NDArray[np.integer]) ->
     # The sum fits in 32 bits, which doubles the lanes of a vector.
     squared_norm = np.int32(0)
     for index in range(len(values)):
-        # The sum is rounded to an integer, ties to even, which its low bits then hold.
-        level = np.int32(np.float64(values[index] * factor + _ROUNDING_OFFSET).view(np.int64))
-        levels[index] = level
+        levels[index] = level = np.int32(np.rint(values[index] * factor))
         squared_norm = np.int32(squared_norm + level * level)
     return int(squared_norm)
 

@@ -60,8 +60,8 @@ class PreparedSpace:
         self._name, dimension = key
         self._input_digest = input_digest
         self._settings_digest = _compute_settings_digest(record)
-        self._get_room_type_digest = functools.cache(
-            functools.partial(_compute_room_type_digest, record)
+        self._describe_room_type = functools.lru_cache(4096)(
+            functools.partial(_describe_room_type, record)
         )
         ordered = list(uploads.values())
         if site_ids != list(uploads):
@@ -127,8 +127,9 @@ class PreparedSpace:
             key = self._deviations_key if deviations and is_compact[query] else ""
             if key and tags[COMPACT_TAG] == key and not self._renews_deviations(site_id):
                 deviations = None
-            bucket = compute_room_type_bucket(tags.get(ROOM_TYPE_TAG) if has_model else None)
-            room_type_digest = self._get_room_type_digest(bucket)
+            bucket, room_type_digest = self._describe_room_type(
+                tags.get(ROOM_TYPE_TAG) if has_model else None
+            )
             has_other_types = bool(room_type_digest and classes) and holder_buckets[query] != bucket
             blend = Blend(
                 site_id=site_id,
@@ -213,12 +214,13 @@ def _compute_settings_digest(record: RoundRecord) -> str:
     return _hash_fields((record.strategy, parameters, withdrawals))
 
 
-def _compute_room_type_digest(record: RoundRecord, bucket: int) -> str:
-    """Return the `settings_digest` of a cluster whose only withdrawals were in `bucket`."""
+def _describe_room_type(record: RoundRecord, name: str | None) -> tuple[int, str]:
+    """Return the bucket of `name`, and the `settings_digest` if only it had withdrawals."""
+    bucket = compute_room_type_bucket(name)
     if bucket == NO_ROOM_TYPE or not STAGES[record.algorithm_version].digests_room_types:
-        return ""
+        return bucket, ""
     first_valid_round = record.get_first_valid_round(bucket)
-    return _compute_settings_digest(replace(record, first_valid_round=first_valid_round))
+    return bucket, _compute_settings_digest(replace(record, first_valid_round=first_valid_round))
 
 
 def _hash_fields(fields: tuple[object, ...]) -> str:

@@ -5,7 +5,7 @@ import pytest
 
 from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer.rule import PeerParameters
-from protoblend.aggregation.peer.search.distances import compute_keys, decode_distances
+from protoblend.aggregation.peer.search.distances import compare_rows, decode_distances
 from protoblend.aggregation.quantization import SiteRows, create_quantizer, quantize_peers
 from protoblend.aggregation.sites import ROW_COUNT
 
@@ -29,7 +29,7 @@ def test_distances_are_those_of_the_rounded_rows(precision, dimension):
     rows = SiteRows(addresses, weights, np.ones_like(sites))
     quantizer = create_quantizer(np.zeros((ROW_COUNT, dimension)), np.ones(dimension), precision)
     peer_rows = quantize_peers(rows, quantizer)
-    keys = compute_keys(
+    keys, _, _ = compare_rows(
         build_panels(peer_rows, sites), rows, np.full_like(sites, -1), PeerParameters()
     )
     scales = np.maximum(peer_rows.scales[:, :1], 1e-300)

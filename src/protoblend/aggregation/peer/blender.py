@@ -7,13 +7,12 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import start_call
-from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
-from protoblend.aggregation.peer.search.local_scales import LocalScales, ScaleQueries
+from protoblend.aggregation.peer.search.local_scales import Candidates, LocalScales, ScaleQueries
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
 from protoblend.aggregation.peer.search.selection import list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import list_uploaded_rows
@@ -48,6 +47,9 @@ _TAGS_ONLY_CELL = -1
 _CELL_TILE_FACTOR = 4
 _OTHER_TYPE_REASON = "the similar holders have other room types than the site"
 _REJECTED_REASON = "the similar holders look faulty: their classes are much too far apart"
+
+# An index into some sites, a tile with a better blend for that site, and the blend's index in it.
+_Replacement = tuple[int, Tile, int]
 
 
 class PeerBlender:
@@ -89,44 +91,22 @@ class PeerBlender:
 
     def compute_tile(self, sites: Integers) -> TileBlends:
         blends = allocate_tile(len(sites), self._table.dimension)
-        is_refused = np.ones(len(sites), np.bool_)
-        if (cell := int(self._cells[sites[0]])) != _TAGS_ONLY_CELL:
-            panels = self._space.pack_candidates(cell)
-            tile = self._blend_sites(sites, cell, panels, blends)
-            is_refused = self._find_refused(sites, tile)
-            for query, wider_tile, index in self._blend_wider(sites, cell, panels, tile):
-                _copy_blend(wider_tile.blends, index, blends, query)
-        for query in np.flatnonzero(is_refused).tolist():
-            if self._has_classes[site := int(sites[query])]:
-                blends.support[query] = 0.0
-            else:
-                blend = self._space.tag_blender.get_blend(self._get_tags(site))
-                _copy_blend(blend, 0, blends, query)
-        if cell != _TAGS_ONLY_CELL:
-            for query, tile, index in self._blend_occupied(sites, cell, panels, blends.support):
-                _copy_blend(tile.blends, index, blends, query)
+        candidates, tile = self._search_peers(sites, blends)
+        for query, replacement, index in self._list_replacements(sites, candidates, tile, blends):
+            _copy_blend(replacement.blends, index, blends, query)
         return blends
 
     def explain_site(self, site: int) -> list[ClassPeers]:
-        sites, cell, tile = np.array([site]), int(self._cells[site]), None
-        if cell != _TAGS_ONLY_CELL:
-            output = allocate_tile(1, self._table.dimension)
-            panels = self._space.pack_candidates(cell)
-            tile = self._blend_sites(sites, cell, panels, output)
-            for _, replacement, _ in self._blend_wider(sites, cell, panels, tile):
-                tile = replacement
+        sites, blends = np.array([site]), allocate_tile(1, self._table.dimension)
+        candidates, first_tile = self._search_peers(sites, blends)
         # The classes that only sites of other room types hold within the stated distance.
         other_type_mask = 0
-        if tile is not None and self._has_classes[site]:
-            other_type_mask = self._find_other_type_classes(site, cell, tile)
-        if tile is None or self._find_refused(sites, tile)[0]:
-            reason = self._explain_refusal(site, tile)
-            tile = self._space.tag_blender.empty_tile
-            if not self._has_classes[site]:
-                tile = self._space.tag_blender.compute_tile(self._get_tags(site))
-        if cell != _TAGS_ONLY_CELL:
-            for _, replacement, _ in self._blend_occupied(sites, cell, panels, tile.blends.support):
-                tile = replacement
+        if candidates and first_tile and self._has_classes[site]:
+            other_type_mask = self._find_other_type_classes(site, candidates, first_tile)
+        reason, tile = self._explain_refusal(site, candidates, first_tile), first_tile
+        for _, tile, _ in self._list_replacements(sites, candidates, first_tile, blends):
+            _copy_blend(tile.blends, 0, blends, 0)
+        assert tile is not None
         if tile.selection.counts.any():
             cutoff = rule.Neighborhood(*tile.neighborhoods[0]).cutoff
             reason = f"no holder is similar enough: none is within distance {cutoff:.4g}"
@@ -146,6 +126,35 @@ class PeerBlender:
                 ClassPeers(keys & SITE_MASK, weights, decode_distances(keys), cause)
             )
         return explanations
+
+    def _search_peers(
+        self, sites: Integers, output: TileBlends
+    ) -> tuple[Candidates, Tile] | tuple[None, None]:
+        """Write the blends of the first search to `output`, unless `sites` have only tags."""
+        if (cell := int(self._cells[sites[0]])) == _TAGS_ONLY_CELL:
+            return None, None
+        candidates = self._space.pack_candidates(cell)
+        return candidates, self._blend_sites(sites, candidates, output)
+
+    def _list_replacements(
+        self, sites: Integers, candidates: Candidates | None, tile: Tile | None, blends: TileBlends
+    ) -> Iterator[_Replacement]:
+        """Yield better blends than the first search gave. The caller copies each to `blends`."""
+        is_refused = self._find_refused(sites, tile) if tile else np.ones(len(sites), np.bool_)
+        if candidates and tile:
+            yield from self._blend_wider(sites, candidates, tile, is_refused)
+        tag_blender = self._space.tag_blender
+        for query in np.flatnonzero(is_refused).tolist():
+            has_classes = self._has_classes[site := int(sites[query])]
+            yield (
+                query,
+                tag_blender.empty_tile
+                if has_classes
+                else tag_blender.get_tile(self._get_tags(site)),
+                0,
+            )
+        if candidates and tile:
+            yield from self._blend_occupied(sites, candidates, blends.support)
 
     def _get_tags(self, site: int) -> dict[str, str]:
         tags, types = self._table.tags[site], self._space.room_types
@@ -167,19 +176,18 @@ class PeerBlender:
         return OwnRows(queries.addresses, queries.weights, self._inverse_counts[sites])
 
     def _blend_occupied(
-        self, sites: Integers, cell: int, panels: Panels, support: Floats
-    ) -> Iterator[tuple[int, Tile, int]]:
+        self, sites: Integers, candidates: Candidates, support: Floats
+    ) -> Iterator[_Replacement]:
         """Search again for the `sites` whose `support` has no occupied class.
 
         Peers that hold only class 0 can push all others past the cutoff, so this search omits them.
         Only equal tags justify a peer past the cutoff, so it needs the site's type and hardware.
-        Yields an index into `sites`, a tile with a better blend, and the blend's index in it.
         """
         if (scales := self._space.occupied_scales) is None:
             return
         for queries in split_evenly(np.flatnonzero(~support[:, 1:].any(axis=1)), TILE_SIZE):
             output = allocate_tile(len(queries), self._table.dimension)
-            tile = self._blend_sites(sites[queries], cell, panels, output, scales)
+            tile = self._blend_sites(sites[queries], candidates, output, scales)
             # The screening compares two curves, so a site without one cannot check a sole peer.
             is_refused = self._find_refused(sites[queries], tile, min_class_count=2)
             for index, query in enumerate(queries.tolist()):
@@ -192,8 +200,8 @@ class PeerBlender:
                     yield query, tag_tile, 0
 
     def _blend_wider(
-        self, sites: Integers, cell: int, panels: Panels, tile: Tile
-    ) -> Iterator[tuple[int, Tile, int]]:
+        self, sites: Integers, candidates: Candidates, tile: Tile, is_refused: NDArray[np.bool_]
+    ) -> Iterator[_Replacement]:
         """Like `_blend_occupied`, for `sites` whose blends in `tile` have some occupied classes.
 
         It applies if most of the peers that set a site's bandwidth hold only class 0 and its cohort
@@ -208,13 +216,13 @@ class PeerBlender:
         is_empty = is_selected & (fleet.class_masks[nearest * is_selected] == 1)
         is_narrowed = (np.count_nonzero(self._table.addresses[sites], axis=1) >= 2) & (filled > 1)
         is_narrowed &= 2 * is_empty.sum(axis=1) > rule.BANDWIDTH_RANK
-        queries = np.flatnonzero(is_narrowed & ~self._find_refused(sites, tile))
+        queries = np.flatnonzero(is_narrowed & ~is_refused)
         cohorts = self._find_cohorts(sites[queries], scales)
         if not len(queries := queries[scales.cohort_class_masks[cohorts] & ~filled[queries] != 0]):
             return
         output = allocate_tile(len(queries), self._table.dimension)
-        fleet = fleet._replace(scale=max(fleet.scale, scales.measure_scale(cell, panels)))
-        wider_tile = self._blend_sites(sites[queries], cell, panels, output, scales, fleet)
+        fleet = fleet._replace(scale=max(fleet.scale, scales.measure_scale(candidates)))
+        wider_tile = self._blend_sites(sites[queries], candidates, output, scales, fleet)
         masks = (output.support > 0) @ CLASS_BITS
         is_wider = (masks != filled[queries]) & (filled[queries] & ~masks == 0)
         for index in np.flatnonzero(is_wider).tolist():
@@ -243,8 +251,7 @@ class PeerBlender:
     def _compare_sites(
         self,
         sites: Integers,
-        cell: int,
-        panels: Panels,
+        candidates: Candidates,
         scales: LocalScales | None = None,
         fleet: Fleet | None = None,
     ) -> tuple[Integers, Floats]:
@@ -253,26 +260,27 @@ class PeerBlender:
         limits = self._compute_limits(sites, fleet or space.fleet)
         queries, indices = self._rows.select_sites(sites), self._reference_indices[sites]
         scales = scales or space.local_scales
-        keys, nearest_keys = scales.compute_keys(panels, queries, indices)
+        keys, nearest_keys = scales.compute_keys(candidates.panels, queries, indices)
         if space.fleet.stages.raises_limits:
             types, masks = self._get_types(sites), self._table.class_masks[sites]
             if scales is space.occupied_scales:
-                keys[~scales.mark_cohorts(self._find_cohorts(sites, scales), panels)] = NO_PEER_KEY
+                keys[~scales.mark_cohorts(self._find_cohorts(sites, scales), candidates.panels)] = (
+                    NO_PEER_KEY
+                )
                 nearest_keys = list_smallest_keys(keys, rule.BANDWIDTH_RANK)
             scale_queries = ScaleQueries(queries, masks, types, self._noise[sites], limits)
-            limits = scales.raise_limits(scale_queries, keys, nearest_keys, cell, panels)
+            limits = scales.raise_limits(scale_queries, keys, nearest_keys, candidates)
         return keys, limits
 
     def _blend_sites(
         self,
         sites: Integers,
-        cell: int,
-        panels: Panels,
+        candidates: Candidates,
         output: TileBlends,
         scales: LocalScales | None = None,
         fleet: Fleet | None = None,
     ) -> Tile:
-        queries, peers = self._rows.select_sites(sites), panels.group_sites.ravel()
+        queries, peers = self._rows.select_sites(sites), candidates.panels.group_sites.ravel()
         fleet, types, parameters = (
             fleet or self._space.fleet,
             self._space.room_types,
@@ -281,7 +289,7 @@ class PeerBlender:
         compares_curves = self._space.compares_curves and parameters.room_type_penalty > 0
 
         def compare_part(part: Integers) -> tuple[Integers, Floats]:
-            keys, limits = self._compare_sites(part, cell, panels, scales, fleet)
+            keys, limits = self._compare_sites(part, candidates, scales, fleet)
             if types and compares_curves:
                 is_other = mark_other_types(self._room_types.indices[part], types.indices[peers])
                 rows = self._rows.select_sites(part)
@@ -303,7 +311,10 @@ class PeerBlender:
         preferences = rule.compute_preferences(
             queries.weights[:, :CLASS_COUNT],
             self._has_mean[sites],
-            panels.weights[:, :CLASS_COUNT].swapaxes(0, 1).reshape(CLASS_COUNT, len(peers)).T,
+            candidates.panels.weights[:, :CLASS_COUNT]
+            .swapaxes(0, 1)
+            .reshape(CLASS_COUNT, len(peers))
+            .T,
             types.is_verified,
             parameters,
         )
@@ -356,28 +367,25 @@ class PeerBlender:
             is_refused[queries] = count_contributors(tile, queries, min_count) < min_count
         return is_refused
 
-    def _explain_refusal(self, site: int, tile: Tile | None) -> str:
+    def _explain_refusal(self, site: int, candidates: Candidates | None, tile: Tile | None) -> str:
         too_few = f"fewer than {self._parameters.min_cold_start_peers:.0f} similar peers"
         hint, name = "", self._table.tags[site].get(ROOM_TYPE_TAG)
         if name is not None and self._space.room_types and not self._room_types.has_peers[site]:
             hint = f": room type {name!r} has fewer than {MIN_PEER_COUNT} labelled sites"
-        if tile is None:
+        if not (candidates and tile):
             return f"the site uploaded only tags, and {too_few} match them{hint}"
         if not self._has_classes[site]:
             return f"the site has no labels, and {too_few} match its room type and its signal{hint}"
         if tile.selection.counts.any():
             return f"no similar site holds the site's classes, and {too_few} match its mean"
-        cell = int(self._cells[site])
-        (limit,) = self._compare_sites(np.array([site]), cell, self._space.pack_candidates(cell))[1]
+        (limit,) = self._compare_sites(np.array([site]), candidates)[1]
         return f"no site is similar enough: none is within distance {limit:.4g}"
 
-    def _find_other_type_classes(self, site: int, cell: int, tile: Tile) -> int:
+    def _find_other_type_classes(self, site: int, candidates: Candidates, tile: Tile) -> int:
         """Return the mask of the classes that only other room types hold near `site`."""
         if (types := self._space.room_types) is None:
             return 0
-        keys, (limit,) = self._compare_sites(
-            np.array([site]), cell, self._space.pack_candidates(cell)
-        )
+        keys, (limit,) = self._compare_sites(np.array([site]), candidates)
         if tile.selection.counts.any():
             limit = rule.Neighborhood(*tile.neighborhoods[0]).cutoff
         peers = keys[decode_distances(keys) <= limit] & SITE_MASK

@@ -25,7 +25,7 @@ from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
 from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
 from protoblend.aggregation.quantization import PeerRows, SiteRows
-from protoblend.aggregation.sites import SiteTable, TileBlends, allocate_tile, sample_evenly
+from protoblend.aggregation.sites import SiteTable, allocate_tile, sample_evenly
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, STATUS_TAG_PREFIX
@@ -94,11 +94,11 @@ class _Match(NamedTuple):
     """The peers that match some tags, and their blend for an unlabelled site."""
 
     search: _Search
-    blend: TileBlends
+    tile: Tile
 
     @property
     def has_occupied_class(self) -> bool:
-        return bool(self.blend.support[0, 1:].any())
+        return bool(self.tile.blends.support[0, 1:].any())
 
 
 class TagBlender:
@@ -129,15 +129,18 @@ class TagBlender:
         peers, keys = np.empty(0, np.int64), np.empty((1, 0), np.int64)
         return self._blend_keys(_Search(peers, keys, 0.0, self._fleet.scale))
 
-    def get_blend(self, site_tags: dict[str, str]) -> TileBlends:
-        """Return the blend of a site that holds no class. Sites with equal tags share it."""
-        match = self._find_match(site_tags)
-        return match.blend if match else self.empty_tile.blends
+    def get_tile(self, site_tags: dict[str, str]) -> Tile:
+        """Return the blend of a site that holds no class. Sites with equal tags share it.
 
-    def compute_tile(self, site_tags: dict[str, str]) -> Tile:
-        """Return the blend of `get_blend` with its holders and weights."""
-        match = self._find_match(site_tags)
-        return self._blend_keys(match.search) if match else self.empty_tile
+        It is the first match, or with `searches_occupied` the first that has an occupied class.
+        """
+        fallback = None
+        for tags in list_required_tags(site_tags):
+            match = self._get_match(tags)
+            if match and (match.has_occupied_class or not self._stages.searches_occupied):
+                return match.tile
+            fallback = fallback or match
+        return fallback.tile if fallback else self.empty_tile
 
     def compute_fitted_tile(
         self,
@@ -158,16 +161,6 @@ class TagBlender:
         is_checked = np.ones(keys.shape, np.bool_)
         remove_unlike_curves(keys, is_checked, query, self._signatures.rows, weights)
         return self._blend_keys(match.search._replace(keys=keys), own, is_offset_only)
-
-    def _find_match(self, site_tags: dict[str, str]) -> _Match | None:
-        """Return the first match. With `searches_occupied`, prefer one with an occupied class."""
-        fallback = None
-        for tags in list_required_tags(site_tags):
-            match = self._get_match(tags)
-            if match and (match.has_occupied_class or not self._stages.searches_occupied):
-                return match
-            fallback = fallback or match
-        return fallback
 
     def _get_match(self, tags: tuple[Tag, ...]) -> _Match | None:
         if tags not in self._matches:
@@ -231,10 +224,10 @@ class TagBlender:
             is_robust = np.rint(centroid.rows.weights * len(peers)) >= MIN_MEDIAN_COUNT
             if is_robust.any():
                 centroid.rows.weights[~is_robust] = centroid.rows.addresses[~is_robust] = 0
-        keys, _ = compute_refined_keys(
+        keys, nearest_keys = compute_refined_keys(
             self._signatures, panels, centroid.rows, np.array([-1]), parameters
         )
-        scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(keys)))
+        scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(nearest_keys)))
         min_count, fleet_scale = int(parameters.min_cold_start_peers), self._fleet.scale
         if uses_own_scale:
             distance = float(decode_distances(list_smallest_keys(keys, min_count))[0, -1])
@@ -243,7 +236,7 @@ class TagBlender:
         tile = self._blend_keys(search)
         if count_contributors(tile, np.array([0]), min_count)[0] < min_count:
             return None
-        return _Match(search, tile.blends)
+        return _Match(search, tile)
 
     def _blend_keys(
         self, search: _Search, own: OwnRows | None = None, is_offset_only: bool = True
@@ -255,5 +248,5 @@ class TagBlender:
         own = own or OwnRows(np.zeros((1, CLASS_COUNT), np.int64), *np.zeros((2, 1, CLASS_COUNT)))
         reach = Reach(np.ones(1), np.ones(1), np.ones(1, np.bool_))
         return blend_tile(
-            fleet, own, peers, [(keys, limits)], reach, np.array([is_offset_only]), output
+            fleet, own, peers, [(keys.copy(), limits)], reach, np.array([is_offset_only]), output
         )

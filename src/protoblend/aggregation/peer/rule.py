@@ -189,14 +189,14 @@ def _compute_deficits(reliabilities: Floats, sufficient_evidence: float) -> Floa
 
 @compile_inline
 def pool_distance(
-    weighted_sum: float, evidence: float, own_evidence: float, parameters: PeerParameters
+    weighted_sum: float, evidence: float, inverse_own_evidence: float, parameters: PeerParameters
 ) -> float:
     """Return the distance from site i to site j.
 
     Over their shared classes c, `weighted_sum` adds w_ic w_jc |p_ic - p_jc|^2 and `evidence` adds
-    w_ic w_jc, where w is the reliability. `own_evidence` adds w_ic over all classes of site i.
+    w_ic w_jc, where w is the reliability. Site i's own evidence adds w_ic over all its classes.
     """
-    penalty = 1.0 + parameters.overlap_penalty * (1.0 - evidence * (1.0 / own_evidence))
+    penalty = 1.0 + parameters.overlap_penalty * (1.0 - evidence * inverse_own_evidence)
     return weighted_sum / evidence * penalty
 
 

@@ -9,7 +9,7 @@ from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_me
 from protoblend.aggregation.native.averaging import MAX_FLOAT32
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges, start_call
 from protoblend.aggregation.native.simd import allocate_aligned
-from protoblend.aggregation.panels import Panels, build_panels
+from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.alignment import summarize_sites
 from protoblend.aggregation.peer.blending.cohort_ranges import CohortRanges
@@ -24,7 +24,7 @@ from protoblend.aggregation.peer.blending.tiles import Fleet
 from protoblend.aggregation.peer.cold_start import TagBlender
 from protoblend.aggregation.peer.search.cells import Cells, CentroidSearch
 from protoblend.aggregation.peer.search.distances import SITE_MASK
-from protoblend.aggregation.peer.search.local_scales import LocalScales, ScaleSites
+from protoblend.aggregation.peer.search.local_scales import Candidates, LocalScales, ScaleSites
 from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.peer.search.space_statistics import (
@@ -123,12 +123,13 @@ class PeerSpace:
         positions[others] = keys & SITE_MASK
         return positions
 
-    def pack_candidates(self, cell: int) -> Panels:
+    def pack_candidates(self, cell: int) -> Candidates:
         """Return the peers with which the sites of `cell` are compared."""
+        panels = self._statistics.panels
         if self.cells:
-            return build_panels(self._statistics.peer_rows, self.cells.list_candidates(cell))
-        assert self._statistics.panels is not None
-        return self._statistics.panels
+            panels = build_panels(self._statistics.peer_rows, self.cells.list_candidates(cell))
+        assert panels is not None
+        return Candidates(cell, panels)
 
 
 def compute_noise(reliabilities: Floats, inverse_counts: Floats) -> Floats:

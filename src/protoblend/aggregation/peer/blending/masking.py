@@ -132,22 +132,29 @@ def _measure_classes(
     The first is the smaller of both sides, and the second the larger. For a holder of one class,
     they are infinity and 0.
     """
+    first = previous = following = last = label
+    for other in range(CLASS_COUNT):
+        if records[other]["address"] != 0:
+            first, previous = min(first, other), other if other < label else previous
+            following, last = other if following == label < other else following, max(last, other)
     dimension = len(feature_weights)
-    prototype, step, span = view_row(records[label]["address"], dimension), np.inf, 0.0
-    for direction in (-1, 1):
-        adjacent = end = -1
-        for other in range(label + direction, CLASS_COUNT if direction > 0 else -1, direction):
-            if records[other]["address"] != 0:
-                adjacent, end = other if adjacent < 0 else adjacent, other
-        for other in (adjacent, end):
-            if other >= 0:
-                other_row, total = view_row(records[other]["address"], dimension), 0.0
-                for index in range(dimension):
-                    difference = np.float64(prototype[index]) - other_row[index]
-                    scaled = difference * feature_weights[index]
-                    total += scaled * scaled
-                step, span = min(step, total) if other == adjacent else step, max(span, total)
-    return step, span
+    prototype = view_row(records[label]["address"], dimension)
+    first_row = view_row(records[first]["address"], dimension)
+    previous_row = view_row(records[previous]["address"], dimension)
+    following_row = view_row(records[following]["address"], dimension)
+    last_row = view_row(records[last]["address"], dimension)
+    # One loop hides the latency of each sum's additions.
+    to_first = to_previous = to_following = to_last = 0.0
+    for index in range(dimension):
+        value, weight = np.float64(prototype[index]), feature_weights[index]
+        to_first += ((value - first_row[index]) * weight) ** 2
+        to_previous += ((value - previous_row[index]) * weight) ** 2
+        to_following += ((value - following_row[index]) * weight) ** 2
+        to_last += ((value - last_row[index]) * weight) ** 2
+    step = min(
+        to_previous if previous < label else np.inf, to_following if following > label else np.inf
+    )
+    return step, max(to_first, to_previous, to_following, to_last)
 
 
 @compile_subroutine

@@ -280,4 +280,4 @@ def _insert_distinct_key(key: int, smallest: Integers) -> None:
     for known_key in smallest:
         if known_key == key:
             return
-    insert_key(key, smallest, len(smallest))
+    insert_key(key, smallest)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.matrices import CLASS_COLUMN_COUNT, allocate_class_rows
 from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
-from protoblend.aggregation.native.simd import allocate_aligned
+from protoblend.aggregation.native.simd import allocate_aligned, prefetch_row
 from protoblend.aggregation.peer.blending.alignment import (
     Alignment,
     align_blend,
@@ -51,6 +51,7 @@ from protoblend.aggregation.peer.search.selection import (
     ClassMasks,
     Selection,
     allocate_selection,
+    drop_far_keys,
     find_median_holders,
     find_smallest_keys,
     list_class_masks,
@@ -142,6 +143,7 @@ def blend_tile(
     """Write the `blends` of the sites that have the `own` rows.
 
     `searches` has the keys to `peers` and the distance limits of consecutive parts of the sites.
+    The keys are overwritten.
     """
     dimension, list_size = len(fleet.feature_weights), int(fleet.parameters.peer_count)
     site_count = len(own.addresses)
@@ -207,7 +209,7 @@ def _select_peers(
     start: int,
     reach: Reach,
     rules: TypeRules,
-    masks: ClassMasks,
+    all_masks: ClassMasks,
     tile: Tile,
 ) -> None:
     """Select the holders of the queries from `start` on, which have `part_keys` and `limits`."""
@@ -217,7 +219,9 @@ def _select_peers(
         keys, limit = part_keys[query - start], limits[query - start] * reach.limit_factors[query]
         if len(rules.needs_own_type):
             apply_type_rules(keys, query, limit, rules)
-        count = find_smallest_keys(keys, encode_key(limit, SITE_MASK), nearest_keys)
+        limit_key = encode_key(limit, SITE_MASK)
+        keys, masks = drop_far_keys(keys, limit_key, all_masks, selection)
+        count = find_smallest_keys(keys, limit_key, nearest_keys)
         nearest = decode_distance(nearest_keys[0]) if count else 0.0
         bandwidth = decode_distance(nearest_keys[count - 1]) if count else 0.0
         neighborhood = define_neighborhood(
@@ -232,7 +236,7 @@ def _select_peers(
             tile.neighborhoods[query, field] = neighborhood[field]
         max_key = encode_key(neighborhood.cutoff, SITE_MASK)
         select_holders(keys, max_key, masks, selection, query)
-        find_median_holders(keys, encode_key(limit, SITE_MASK), masks, selection, query)
+        find_median_holders(keys, limit_key, masks, selection, query)
 
 
 @compile_kernel
@@ -289,6 +293,8 @@ def _sum_class(
 def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Workspace) -> None:
     """Align, mask and calibrate one site's blend, and move its filled classes to the front."""
     rows, support = tile.blends.rows[query], tile.blends.support[query]
+    for address in own.addresses[query, :CLASS_COUNT]:
+        prefetch_row(address, rows.shape[1])
     align_blend(rows, work.couplings[query], support, work.alignment, work.blend)
     for label in range(CLASS_COUNT):
         excess_weight = work.dominant_weights[query, label] - MAX_UNMASKED_WEIGHT

@@ -32,7 +32,8 @@ from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_BIT_COUNT,
     SITE_MASK,
-    compute_keys,
+    Comparison,
+    compare_rows,
     decode_distance,
     decode_distances,
     encode_key,
@@ -108,7 +109,7 @@ class CentroidSearch:
 
         def compare_block(start: int, stop: int) -> Result:
             block = sites[start:stop]
-            return function(block, self._compare_rows(self._signatures.select_queries(block)))
+            return function(block, self._compare_rows(self._signatures.select_queries(block)).keys)
 
         return map_ranges(compare_block, len(sites), _BLOCK_SIZE, self._thread_count)
 
@@ -117,15 +118,15 @@ class CentroidSearch:
         nearest = np.empty(len(queries.masks), np.int64)
 
         def compare_block(start: int, stop: int) -> None:
-            keys = self._compare_rows(queries.select_sites(np.arange(start, stop)))
-            nearest[start:stop] = keys.min(axis=1, initial=NO_PEER_KEY)
+            rows = queries.select_sites(np.arange(start, stop))
+            nearest[start:stop] = self._compare_rows(rows).nearest_keys[:, 0]
 
         map_ranges(compare_block, len(nearest), _BLOCK_SIZE, thread_count)
         return nearest
 
-    def _compare_rows(self, queries: SiteRows) -> Integers:
+    def _compare_rows(self, queries: SiteRows) -> Comparison:
         own_sites = np.full(len(queries.masks), -1)
-        return compute_keys(self._panels, queries, own_sites, self._parameters)
+        return compare_rows(self._panels, queries, own_sites, self._parameters)
 
 
 class Cells:
@@ -283,7 +284,7 @@ class Cells:
             panels = build_panels(self._peer_rows, np.sort(self._link_lists[cell]))
             for tile in split_evenly(groups[cell], TILE_SIZE):
                 rows = queries.select_sites(tile)
-                tile_keys = compute_keys(panels, rows, own_sites[tile], self._parameters)
+                tile_keys = compare_rows(panels, rows, own_sites[tile], self._parameters).keys
                 keys[tile] = list_smallest_keys(tile_keys, _LINK_COUNT)
 
         map_ranges(search_cell, len(groups), 1, thread_count)

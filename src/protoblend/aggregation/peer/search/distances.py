@@ -59,20 +59,18 @@ class _Workspace(NamedTuple):
     nearest_keys: Integers
 
 
-def compute_keys(
-    panels: Panels, queries: SiteRows, own_sites: Integers, parameters: PeerParameters
-) -> Integers:
-    """Return `[query, peer]` keys, with peers in the order of `panels.group_sites`.
-
-    Query q is site `own_sites[q]` of `panels.rows`, and not its own peer, unless that is -1.
-    """
-    return compare_rows(panels, queries, own_sites, parameters)[0]
+class Comparison(NamedTuple):
+    # `[query, peer]`, with peers in the order of `Panels.group_sites`.
+    keys: Integers
+    # `[query, BANDWIDTH_RANK]`: the smallest keys, ascending.
+    nearest_keys: Integers
+    queries: Queries
 
 
 def compare_rows(
     panels: Panels, queries: SiteRows, own_sites: Integers, parameters: PeerParameters
-) -> tuple[Integers, Integers, Queries]:
-    """Return `compute_keys`, each query's BANDWIDTH_RANK smallest, and the quantized `queries`."""
+) -> Comparison:
+    """Query q is site `own_sites[q]` of `panels.rows`, and not its own peer, unless that is -1."""
     query_count = len(own_sites)
     keys = allocate_aligned((query_count, panels.group_sites.size), np.int64)
     workspace = _Workspace(
@@ -86,7 +84,7 @@ def compare_rows(
     _compute_keys(
         panels, queries.addresses, queries.weights, own_sites, parameters, workspace, keys
     )
-    return keys, workspace.nearest_keys, workspace.queries
+    return Comparison(keys, workspace.nearest_keys, workspace.queries)
 
 
 def decode_distances(keys: Integers) -> Floats:
@@ -104,10 +102,13 @@ def encode_key(distance: float, site: int) -> int:
 
 
 @compile_subroutine
-def insert_key(key: int, smallest: Integers, size: int) -> None:
-    """Keep the `size` smallest keys in ascending order."""
-    if key < smallest[size - 1]:
-        for rank in range(size):
+def insert_key(
+    key: int,
+    smallest: Integers,
+) -> None:
+    """Keep the `smallest` keys in ascending order."""
+    if key < smallest[-1]:
+        for rank in range(len(smallest)):
             smallest[rank], key = min(smallest[rank], key), max(smallest[rank], key)
 
 
@@ -115,7 +116,7 @@ def insert_key(key: int, smallest: Integers, size: int) -> None:
 def insert_lanes(keys: Integers, start: int, lanes: int, smallest: Integers) -> None:
     """Insert the `keys` from `start` whose bit is set in `lanes` into the ascending `smallest`."""
     while lanes != 0:
-        insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
+        insert_key(keys[start + count_trailing_zeros(lanes)], smallest)
         lanes &= lanes - 1
 
 
@@ -148,6 +149,7 @@ def _compute_keys(
         for query in range(len(sites)):
             query_keys, query_labels = keys[query], labels[query, : label_counts[query]]
             nearest, own_reliabilities = nearest_keys[query], reliabilities[query]
+            inverse_evidence, own_site = 1.0 / own_evidence[query], sites[query]
             for group in range(first_group, stop_group):
                 column, evidence = group * LANE_COUNT, fill_lanes(0.0)
                 # The next query's keys are a whole row away, which the CPU does not predict.
@@ -159,11 +161,11 @@ def _compute_keys(
                     evidence = evidence + weights * own_reliabilities[np.uint64(label)]
                 index = query * _CHUNK_SIZE + (group - first_group) * LANE_COUNT
                 distances = pool_distance(
-                    load_lanes(sums, index), evidence, own_evidence[query], parameters
+                    load_lanes(sums, index), evidence, inverse_evidence, parameters
                 )
                 store_lanes(sums, index, fill_lanes(0.0))
                 # Rounding can leave the distance between near-identical sites below zero.
-                rule = SITE_MASK, sites[query], NO_PEER_KEY, nearest[-1]
+                rule = SITE_MASK, own_site, NO_PEER_KEY, nearest[-1]
                 lanes = store_keys(
                     query_keys, column, distances, evidence, panels.group_sites, rule
                 )

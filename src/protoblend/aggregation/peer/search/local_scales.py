@@ -48,6 +48,13 @@ _MIN_UNCHECKED_COHORT_SIZE = 3
 _MIN_NOISY_COHORT_SIZE = 6
 
 
+class Candidates(NamedTuple):
+    """The peers with which the sites of one cell are compared."""
+
+    cell: int
+    panels: Panels
+
+
 class ScaleQueries(NamedTuple):
     """`[query]`: the sites whose limits may be raised."""
 
@@ -116,8 +123,9 @@ class LocalScales:
         np.bitwise_or.at(masks, self.cohorts.indices, self._sites.class_masks)
         return masks
 
-    def measure_scale(self, cell: int, panels: Panels) -> float:
-        """Return the fleet scale that `cell` would have with only the holders of `class_mask`."""
+    def measure_scale(self, candidates: Candidates) -> float:
+        """Return the fleet scale that the cell would have with only the holders of `class_mask`."""
+        cell, panels = candidates
         if cell not in self._scales:
             peers = np.sort(panels.group_sites[panels.group_sites >= 0])
             peers = peers[self._sites.class_masks[peers] & (self._class_mask or ~0) != 0]
@@ -131,10 +139,9 @@ class LocalScales:
         queries: ScaleQueries,
         keys: Integers,
         nearest_keys: Integers,
-        cell: int,
-        panels: Panels,
+        candidates: Candidates,
     ) -> Floats:
-        """Return the distance limits of `queries`, which have `keys` to the `panels` of `cell`.
+        """Return the distance limits of `queries`, which have `keys` to the `candidates`.
 
         Also removes the `keys` to unlike sites that the limit of a small cohort would admit.
         """
@@ -142,7 +149,7 @@ class LocalScales:
         far = np.flatnonzero(bandwidths > _MAX_BANDWIDTH_SHARE * queries.limits)
         if not len(far) or not keys.size:
             return queries.limits
-        types, peers = queries.types[far], panels.group_sites.ravel()
+        types, peers = queries.types[far], candidates.panels.group_sites.ravel()
         far_keys = _list_neighbors(keys, far, types, self._sites.types[peers], _NEIGHBOR_COUNT)
         is_neighbor = _mark_neighbors(far_keys)
         sites = far_keys & SITE_MASK
@@ -151,7 +158,7 @@ class LocalScales:
         rows = queries.rows.select_sites(far)
         unlike_counts = self._mark_unlike(rows, far_keys, is_neighbor & is_untyped).sum(axis=1)
         is_neighbor &= ~is_untyped | (2 * unlike_counts <= is_neighbor.sum(axis=1))[:, None]
-        bandwidths = self._measure_bandwidths(sites[is_neighbor], cell, panels)
+        bandwidths = self._measure_bandwidths(sites[is_neighbor], candidates)
         is_neighbor[np.nonzero(is_neighbor)] = bandwidths > 0
         sites, neighbor_counts = sites[is_neighbor], is_neighbor.sum(axis=1)
         scales = _compute_medians(bandwidths[bandwidths > 0], is_neighbor, 0.0)
@@ -191,8 +198,9 @@ class LocalScales:
         remove_unlike_curves(similar_keys, is_checked, queries, self._signatures.rows, weights)
         return np.asarray(similar_keys != keys)
 
-    def _measure_bandwidths(self, sites: Integers, cell: int, panels: Panels) -> Floats:
+    def _measure_bandwidths(self, sites: Integers, candidates: Candidates) -> Floats:
         """Return the bandwidth of each of `sites` within its cohort, or 0 if it has no cohort."""
+        cell, panels = candidates
         known = self._bandwidths.setdefault(cell, {})
         missing = sorted({site for site in sites.tolist() if site not in known})
         for block in split_evenly(np.array(missing, np.int64), TILE_SIZE):
@@ -245,7 +253,7 @@ def _insert_neighbors(
             while lanes != 0:
                 column = start + count_trailing_zeros(lanes)
                 if types[index] == NO_TYPE or is_type_match(peer_types[column], types[index]):
-                    insert_key(query_keys[column], nearest_keys, len(nearest_keys))
+                    insert_key(query_keys[column], nearest_keys)
                 lanes &= lanes - 1
 
 

@@ -84,4 +84,6 @@ def _refine_keys(
                 total += weight * compute_row_distance(
                     queries.addresses[query, label], peers.addresses[site, label], feature_weights
                 )
-        keys[column] = encode_key(pool_distance(total, evidence, own_evidence, parameters), site)
+        keys[column] = encode_key(
+            pool_distance(total, evidence, 1.0 / own_evidence, parameters), site
+        )

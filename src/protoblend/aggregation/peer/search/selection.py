@@ -23,15 +23,15 @@ from protoblend.aggregation.native.simd import (
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
-    insert_key,
     insert_lanes,
 )
 from protoblend.protocol.limits import CLASS_COUNT
 
-# The pivot is the key of this rank among one key of each group, so a batch has about 96 keys.
-_PIVOT_RANK = 6
 _MAX_BATCH_SIZE = 224
 _WORD_SIZE = 64
+_ALL_CLASSES = (1 << CLASS_COUNT) - 1
+# Far keys are dropped if the others are at most this share.
+_MAX_NEAR_SHARE = 0.2
 # The median of this many rows is between two correct ones, whatever the third is.
 MIN_MEDIAN_COUNT = 3
 
@@ -59,6 +59,8 @@ class Selection(NamedTuple):
     batch: Integers
     sorted_batch: Integers
     batch_masks: NDArray[np.int32]
+    near_masks: NDArray[np.int32]
+    near_group_masks: NDArray[np.int32]
 
 
 def list_class_masks(site_masks: NDArray[np.int32], peers: Integers) -> ClassMasks:
@@ -76,7 +78,30 @@ def allocate_selection(query_count: int, peer_count: int, list_size: int) -> Sel
         np.empty(peer_count + _MAX_BATCH_SIZE, np.int64),
         np.empty(_MAX_BATCH_SIZE, np.int64),
         np.empty(_MAX_BATCH_SIZE + _WORD_SIZE, np.int32),
+        np.empty(peer_count, np.int32),
+        np.full(peer_count // LANE_COUNT, _ALL_CLASSES, np.int32),
     )
+
+
+@compile_subroutine
+def drop_far_keys(
+    keys: Integers, max_key: int, masks: ClassMasks, selection: Selection
+) -> tuple[Integers, ClassMasks]:
+    """Return `keys` and `masks`, or if few keys are up to `max_key`, only those. Changes `keys`."""
+    columns, near_count = selection.columns, 0
+    for group in range(len(columns)):
+        columns[group] = group * LANE_COUNT
+        near_count += keys[group * LANE_COUNT] <= max_key
+    if near_count > _MAX_NEAR_SHARE * len(columns):
+        return keys, masks
+    count = _collect_keys(keys, -1, max_key, masks.by_column, _ALL_CLASSES, columns, selection)
+    group_count = -(-count // LANE_COUNT)
+    keys, near_masks = keys[: group_count * LANE_COUNT], selection.near_masks
+    for index in range(count):
+        keys[index] = key = selection.batch[index]
+        near_masks[index] = masks.by_site[np.uint64(key & SITE_MASK)]
+    keys[count:] = NO_PEER_KEY
+    return keys, ClassMasks(masks.by_site, near_masks, selection.near_group_masks[:group_count])
 
 
 @compile_subroutine
@@ -84,9 +109,13 @@ def select_holders(
     keys: Integers, max_key: int, masks: ClassMasks, selection: Selection, query: int
 ) -> None:
     """Fill `selection` for `query` with each label's smallest `keys` up to `max_key`."""
-    batch, sorted_batch, columns = selection.batch, selection.sorted_batch, selection.columns
+    batch, sorted_batch, columns = (
+        selection.batch,
+        selection.sorted_batch,
+        selection.columns[: len(masks.by_group)],
+    )
     selection.counts[:, query] = 0
-    unfilled_mask, last_key = (1 << CLASS_COUNT) - 1, -1
+    unfilled_mask, last_key = _ALL_CLASSES, -1
     for group in range(len(columns)):
         columns[group] = group * LANE_COUNT
     while unfilled_mask != 0 and last_key < max_key:
@@ -97,14 +126,18 @@ def select_holders(
                 masks.by_group[np.uint64(column) // np.uint64(LANE_COUNT)] & unfilled_mask != 0
             )
         columns = columns[:group_count]
-        pivot = _choose_pivot(
-            keys, last_key, max_key, masks.by_column, unfilled_mask, columns, batch
-        )
+        # The pivot is the sixth of one key from each group, so a batch has about 96 keys.
+        count = 0
+        for column in columns:
+            batch[np.uint64(count)] = key = keys[np.uint64(column)]
+            is_unfilled = masks.by_column[np.uint64(column)] & unfilled_mask != 0
+            count += (key > last_key) & (key <= max_key) & is_unfilled
+        pivot = _find_pivot(batch[:count], max_key)
         batch_size = _collect_keys(
             keys, last_key, pivot, masks.by_column, unfilled_mask, columns, selection
         )
         while batch_size > _MAX_BATCH_SIZE:
-            batch_size, pivot = _shrink_batch(batch, batch_size, sorted_batch)
+            batch_size, pivot = _shrink_batch(batch, batch_size)
         _sort_batch(batch, batch_size, selection.batch_masks, sorted_batch)
         unfilled_mask = _append_holders(batch_size, unfilled_mask, masks.by_site, selection, query)
         last_key = pivot
@@ -129,23 +162,11 @@ def find_median_holders(
 
 
 @compile_inline
-def _choose_pivot(
-    keys: Integers,
-    lower: int,
-    upper: int,
-    masks: NDArray[np.int32],
-    bits: int,
-    columns: Integers,
-    sample: Integers,
-) -> int:
-    """Return the key of _PIVOT_RANK among the groups' first keys that `_collect_keys` matches."""
-    count = 0
-    for column in columns:
-        sample[np.uint64(count)] = key = keys[np.uint64(column)]
-        count += (key > lower) & (key <= upper) & (masks[np.uint64(column)] & bits != 0)
+def _find_pivot(sample: Integers, upper: int) -> int:
+    """Return the sixth smallest key of `sample`, at most `upper`."""
     # Without a branch, each key passes through a sorting network that stays in registers.
     first = second = third = fourth = fifth = sixth = upper
-    for key in sample[:count]:
+    for key in sample:
         first, key = min(first, key), max(first, key)
         second, key = min(second, key), max(second, key)
         third, key = min(third, key), max(third, key)
@@ -245,12 +266,9 @@ def _collect_keys(
 
 
 @compile_subroutine
-def _shrink_batch(batch: Integers, batch_size: int, smallest: Integers) -> tuple[int, int]:
+def _shrink_batch(batch: Integers, batch_size: int) -> tuple[int, int]:
     """Drop the keys above a new pivot. Return the new size and the pivot."""
-    smallest[:_PIVOT_RANK] = NO_PEER_KEY
-    for index in range(0, batch_size, LANE_COUNT):
-        insert_key(batch[index], smallest, _PIVOT_RANK)
-    pivot, count = smallest[_PIVOT_RANK - 1], 0
+    pivot, count = _find_pivot(batch[:batch_size:LANE_COUNT], NO_PEER_KEY), 0
     for index in range(batch_size):
         batch[count] = key = batch[index]
         count += key <= pivot

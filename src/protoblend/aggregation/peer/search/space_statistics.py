@@ -1,6 +1,5 @@
 """Statistics of a whole space, estimated from a sample of its sites before any blend."""
 
-import functools
 from typing import NamedTuple
 
 import numpy as np
@@ -13,9 +12,10 @@ from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
-    compute_keys,
+    compare_rows,
     decode_distances,
 )
+from protoblend.aggregation.peer.search.selection import list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.quantization import (
     PeerRows,
@@ -92,18 +92,11 @@ def estimate_space_statistics(
     return build_statistics("fine")[0]
 
 
-def compute_bandwidths(keys: Integers) -> Floats:
+def compute_bandwidths(sorted_keys: Integers) -> Floats:
     """Return each row's distance of rank BANDWIDTH_RANK, its largest of fewer, or infinity."""
-    nearest = _select_nearest(keys)
+    nearest = sorted_keys[:, : rule.BANDWIDTH_RANK]
     largest = np.where(nearest < NO_PEER_KEY, nearest, -1).max(axis=1, initial=-1)
     return decode_distances(np.where(largest < 0, NO_PEER_KEY, largest))
-
-
-def _select_nearest(keys: Integers) -> Integers:
-    """Return each row's BANDWIDTH_RANK smallest keys, in any order."""
-    if keys.shape[1] <= rule.BANDWIDTH_RANK:
-        return keys
-    return np.partition(keys, rule.BANDWIDTH_RANK - 1)[:, : rule.BANDWIDTH_RANK].copy()
 
 
 def _scan_peers(
@@ -117,25 +110,29 @@ def _scan_peers(
     """Return the panels if `keeps_panels`, the nearest samples, and the bandwidths of `sample`."""
     peers, nearest_samples = signatures.peers, np.full(len(peer_rows.masks), -1)
 
-    def compare_sample(panels: Panels, start: int, stop: int) -> Integers:
-        sites = sample[start:stop]
-        return compute_keys(panels, signatures.select_queries(sites), sites, parameters)
+    queries = signatures.select_queries(sample)
 
     def scan_block(start: int, stop: int) -> Integers:
         panels = build_panels(peer_rows, peers[start:stop])
-        return _select_nearest(compare_sample(panels, 0, len(sample)))
+        return compare_rows(panels, queries, sample, parameters).nearest_keys
 
     if not keeps_panels:
         parts = map_ranges(scan_block, len(peers), _BLOCK_SIZE, thread_count)
-        return None, nearest_samples, compute_bandwidths(np.concatenate(parts, axis=1))
+        return None, nearest_samples, compute_bandwidths(np.sort(np.concatenate(parts, axis=1)))
     panels = build_panels(peer_rows, peers, thread_count)
     if not len(sample):
         return panels, nearest_samples, np.empty(0)
-    compare, range_size = functools.partial(compare_sample, panels), -(-len(sample) // thread_count)
-    keys = np.concatenate(map_ranges(compare, len(sample), range_size, thread_count))
+
+    def compare_part(start: int, stop: int) -> Integers:
+        rows = queries.select_sites(np.arange(start, stop))
+        return compare_rows(panels, rows, sample[start:stop], parameters).keys
+
+    part_size = -(-len(sample) // thread_count)
+    keys = np.concatenate(map_ranges(compare_part, len(sample), part_size, thread_count))
     nearest_samples[panels.group_sites.ravel()[: len(peers)]] = keys.argmin(axis=0)[: len(peers)]
+    keys = list_smallest_keys(keys, rule.BANDWIDTH_RANK)
     if signatures.stages.screens_holders and 2 < len(peers) <= rule.BANDWIDTH_RANK + 1:
-        keys = _remove_remote_peer(np.sort(keys)[:, : len(peers) - 1])
+        keys = _remove_remote_peer(keys[:, : len(peers) - 1])
     return panels, nearest_samples, compute_bandwidths(keys)
 
 
@@ -156,7 +153,7 @@ def _compare_pairs(
     positions = np.arange(len(sample))
     rows = quantize_peers(signatures.rows.select_sites(sample), quantizer)
     queries = signatures.select_queries(sample)
-    return compute_keys(build_panels(rows, positions), queries, positions, parameters)
+    return compare_rows(build_panels(rows, positions), queries, positions, parameters).keys
 
 
 def _compare_sample(

@@ -77,7 +77,7 @@ def remove_unlike_types(
     own_keys[:] = NO_PEER_KEY
     for column in range(len(keys)):
         if peer_types[column] == own_type and keys[column] <= max_key:
-            insert_key(keys[column], own_keys, len(own_keys))
+            insert_key(keys[column], own_keys)
             own_count += 1
     for column in range(len(keys) if own_count else 0):
         site, peer_type = keys[column] & SITE_MASK, peer_types[column]
