@@ -3,13 +3,14 @@
 import asyncio
 import collections
 import contextlib
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any
 
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.disk import StoreRequest, StoreResponse
-from protoblend.replication.voters import Membership
+from protoblend.replication.voters import Membership, Voter
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.uploads import PayloadReference
 
@@ -20,6 +21,13 @@ _CONFIRMATION_TIMEOUT_SECONDS = 0.1
 _MAX_WRITES_IN_FLIGHT_PER_NODE = 32
 # Each write to a silent node opens a connection and holds it until the timeout.
 _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE = 4
+# Fewer references are cheaper to read on every disk than to send apart from the records.
+_MIN_SELECTIVE_REFERENCE_COUNT = 32
+# After this many confirmations by one quorum, all nodes compete again.
+_MAX_SELECTIVE_COUNT = 15
+_SELECTIVE_TIMEOUT_SECONDS = 0.25
+# After that quorum was late or lacked a payload, every node is asked for this long.
+_SELECTIVE_BACKOFF_SECONDS = 1.0
 
 # The references that no quorum has confirmed, each with the disks that have.
 Unconfirmed = dict[PayloadReference, set[str]]
@@ -38,17 +46,58 @@ class QuorumWriter:
         self._store_locally = store_locally
         self._send_request = send_request
         self._write_counts: collections.Counter[str] = collections.Counter()
+        # The next `_selective_count` confirmations after `_selective_time` ask only these disks.
+        self._fast_disk_ids: set[str] = set()
+        self._selective_count, self._selective_time = 0, 0.0
 
     async def write(
         self, request: StoreRequest, membership: Membership, live_names: list[str]
     ) -> Unconfirmed:
         """Return once a quorum of `membership` has the records. Raises `ProblemError`."""
-        pending = {spawn_task(self._store_locally(request))} | {
+        if len(request.references) < _MIN_SELECTIVE_REFERENCE_COUNT:
+            return await self._call_nodes(request, membership.all_voters, membership, live_names)
+        steps = [self._confirm_references(request, membership, live_names)]
+        if request.records:
+            write = StoreRequest(request.key, request.records)
+            steps.append(self._call_nodes(write, membership.all_voters, membership, live_names))
+        return (await asyncio.gather(*map(spawn_task, steps)))[0]
+
+    async def _confirm_references(
+        self, request: StoreRequest, membership: Membership, live_names: list[str]
+    ) -> Unconfirmed:
+        """Ask only the fastest quorum, and every node if that leaves a reference unconfirmed."""
+        request, voters = StoreRequest(request.key, {}, request.references), membership.all_voters
+        if self._selective_count and time.monotonic() > self._selective_time:
+            self._selective_count -= 1
+            fast_voters = {n: v for n, v in voters.items() if v.disk_id in self._fast_disk_ids}
+            with contextlib.suppress(ProblemError, TimeoutError):
+                async with asyncio.timeout(_SELECTIVE_TIMEOUT_SECONDS):
+                    if not await self._call_nodes(request, fast_voters, membership, live_names):
+                        return {}
+            self._selective_count = 0
+            self._selective_time = time.monotonic() + _SELECTIVE_BACKOFF_SECONDS
+        disk_ids: set[str] = set()
+        unconfirmed = await self._call_nodes(request, voters, membership, live_names, disk_ids)
+        self._fast_disk_ids, self._selective_count = disk_ids, _MAX_SELECTIVE_COUNT
+        return unconfirmed
+
+    async def _call_nodes(
+        self,
+        request: StoreRequest,
+        voters: dict[str, Voter],
+        membership: Membership,
+        live_names: list[str],
+        disk_ids: set[str] | None = None,
+    ) -> Unconfirmed:
+        """`disk_ids` gets the disks that have answered. A worker caches the records too."""
+        pending = {
             spawn_task(self._send_records(voter.address, request, name in live_names))
-            for name, voter in membership.all_voters.items()
+            for name, voter in voters.items()
             if name != self._node_name
         }
-        disk_ids: set[str] = set()
+        if request.records or self._node_name in voters:
+            pending.add(spawn_task(self._store_locally(request)))
+        disk_ids = set() if disk_ids is None else disk_ids
         failures: list[ProblemError] = []
         denials: dict[PayloadReference, set[str]] = collections.defaultdict(set)
         unconfirmed: dict[PayloadReference, set[str]] = {}

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -10,6 +11,7 @@ from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.disk import StoreRequest
 from protoblend.storage.segments import SegmentKey
+from protoblend.storage.uploads import create_reference
 from tests.support.cluster import wait_until
 from tests.support.scripted import Gate
 
@@ -95,3 +97,33 @@ async def test_an_unexpected_error_of_a_write_fails_only_that_write(cluster):
         await asyncio.wait_for(node.replica.store_records(request), 10)
     await node.replica.store_records(request)
     assert (list_holders(cluster), node.replica.failure) == (["a"], None)
+
+
+@pytest.mark.parametrize("fault", [None, "unreachable", "stalled", "damaged", "all damaged"])
+async def test_a_large_confirmation_reads_one_quorum_unless_that_is_not_enough(cluster, fault):
+    records = {compute_digest(bytes([n])): bytes([n]) for n in range(40)}
+    references = [create_reference(1, digest) for digest in records]
+    node, key, reads = cluster.nodes["a"], SegmentKey("uploads", 2), []
+
+    def confirm_references():
+        return node.replicator.write(key, RECORDS, node.follower.state.membership, references)
+
+    def record_read(name, confirm, *arguments):
+        reads.append(name)
+        return confirm(*arguments)
+
+    for name, each in cluster.nodes.items():
+        each.store.append(KEY, records)
+        each.store.confirm_records = partial(record_read, name, each.store.confirm_records)
+    cluster.nodes["c"].is_reachable = False
+    assert not await confirm_references()
+    cluster.nodes["c"].is_reachable, cluster.nodes["b"].is_reachable = True, fault != "unreachable"
+    if fault == "stalled":
+        Gate(cluster.nodes["b"].replica.disk.uploads, "find_absent")
+    for name in {"damaged": "b", "all damaged": "abc"}.get(fault, ""):
+        cluster.nodes[name].get_path("uploads", 1).write_bytes(b"")
+    reads.clear()
+    expected = references if fault == "all damaged" else []
+    assert sorted(await confirm_references()) == sorted(expected)
+    assert fault or sorted(reads) == ["a", "b"]
+    await wait_until(lambda: cluster.nodes["c"].store.read(key, RECORDS), interval_seconds=0.01)

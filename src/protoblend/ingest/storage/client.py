@@ -38,6 +38,8 @@ class StorageClient:
         # Accepted links wait in this pair while the process restarts.
         self._handover, self._other_handover = socket.socketpair(type=socket.SOCK_DGRAM)
         self._handover.setblocking(False)
+        # For the `LocalUploadReader` of another child.
+        self.handover_descriptor = self._handover.fileno()
 
     def get_unready_reason(self) -> str | None:
         is_running = self._process is not None and self._process.has_answered

@@ -51,20 +51,13 @@ class LinkServer:
         self,
         cluster_id: str,
         tls: NodeTls,
-        handover: socket.socket,
         store_records: Callable[[StoreRequest], Awaitable[StoreResponse]],
     ) -> None:
         self._cluster_id = cluster_id
         self._tls = tls
-        self._handover = handover
         self._store_records = store_records
-        asyncio.get_running_loop().add_reader(handover.fileno(), self._receive_connection)
 
-    def _receive_connection(self) -> None:
-        for descriptor in socket.recv_fds(self._handover, 1, 1)[1]:
-            spawn_task(self._serve_connection(socket.socket(fileno=descriptor)))
-
-    async def _serve_connection(self, connection: socket.socket) -> None:
+    async def serve_connection(self, connection: socket.socket) -> None:
         async def answer_request(message: LinkRequest) -> StoreResponse:
             # For each request, so that a rotation also ends open connections.
             if not self._tls.accepts_certificate(channel.get_peer_certificate()):

@@ -1,5 +1,6 @@
 """The storage process's side: it stores, confirms and replicates uploads, and holds no state."""
 
+import asyncio
 import contextlib
 import math
 import pickle
@@ -10,9 +11,11 @@ from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.config.tls import NodeTls
 from protoblend.ingest.storage import messages
 from protoblend.ingest.storage.links import LinkClient, LinkServer
-from protoblend.replication.disk import SegmentDisk, StoreRequest, StoreResponse
+from protoblend.ingest.storage.reader import READER_TAG
+from protoblend.replication.disk import ReadRequest, SegmentDisk, StoreRequest, StoreResponse
 from protoblend.replication.quorum import QuorumWriter
-from protoblend.runtime.tasks import Signal
+from protoblend.runtime.tasks import Signal, spawn_task
+from protoblend.serving.ipc.rpc import RpcChannel
 from protoblend.serving.ipc.supervisor import PING_INTERVAL_SECONDS
 
 # Only the state process notices a replaced disk, so an older ping lets no write count.
@@ -32,7 +35,8 @@ class StorageServer:
         cluster_id = bundle.config.cluster_id
         links = self._links = LinkClient(cluster_id, tls)
         self._writer = QuorumWriter(disk.node_name, self._store_records, links.send_request)
-        self._link_server = LinkServer(cluster_id, tls, handover, self._store_records)
+        self._link_server = LinkServer(cluster_id, tls, self._store_records)
+        asyncio.get_running_loop().add_reader(handover.fileno(), self._receive_socket, handover)
 
     async def answer_request(self, request: messages.Request) -> object:
         match request:
@@ -61,6 +65,18 @@ class StorageServer:
             self._tls.reload_changed_files()
         if old_keys != (self._tls.generation, self._tls.node_key_version):
             self._links.replace_links()
+
+    def _receive_socket(self, handover: socket.socket) -> None:
+        tag, descriptors, *_ = socket.recv_fds(handover, 1, 1)
+        for connection in (socket.socket(fileno=descriptor) for descriptor in descriptors):
+            if tag == READER_TAG:
+                channel = RpcChannel("the reader", ReadRequest, self._read_uploads)
+                spawn_task(channel.connect(connection))
+            else:
+                spawn_task(self._link_server.serve_connection(connection))
+
+    async def _read_uploads(self, request: ReadRequest) -> dict[bytes, bytes]:
+        return (await self._disk.read_available(request, has_other_holder=True))[0]
 
     async def _store_records(self, request: StoreRequest) -> StoreResponse:
         """The write counts for a disk only if it had that identifier before and after."""

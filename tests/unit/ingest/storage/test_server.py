@@ -1,6 +1,7 @@
 """When a write of the storage process counts for its disk."""
 
 import asyncio
+import os
 import pickle
 import socket
 from unittest.mock import Mock
@@ -8,6 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from protoblend.ingest.storage import messages, server
+from protoblend.ingest.storage.reader import LocalUploadReader
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.disk import SegmentDisk, StoreRequest
 from protoblend.storage.segments import SegmentKey, SegmentStore
@@ -19,10 +21,12 @@ REQUEST = StoreRequest(SegmentKey("uploads", 1), {compute_digest(b"payload"): b"
 @pytest.fixture
 async def storage(tmp_path, monkeypatch):
     monkeypatch.setattr(server, "time", Clock())
-    handover, other_end = socket.socketpair()
+    handover, other_end = socket.socketpair(type=socket.SOCK_DGRAM)
     with handover, other_end:
         disk = SegmentDisk("a", SegmentStore(tmp_path), 0)
-        yield server.StorageServer(Mock(), Mock(), disk, handover)
+        storage = server.StorageServer(Mock(), Mock(), disk, handover)
+        storage.other_end = other_end
+        yield storage
         asyncio.get_running_loop().remove_reader(handover.fileno())
 
 
@@ -56,3 +60,15 @@ async def test_the_error_of_a_store_call_keeps_its_number(storage, tmp_path):
     arguments = SegmentDisk.call_store, "list_digests", (REQUEST.key,)
     result = await storage.answer_request(messages.DiskCall(pickle.dumps(arguments)))
     assert isinstance(pickle.loads(result), IsADirectoryError)
+
+
+async def test_a_local_reader_gets_the_stored_uploads_and_connects_again(storage):
+    storage._disk.store.append(REQUEST.key, REQUEST.records)
+    reader = LocalUploadReader(os.dup(storage.other_end.fileno()))
+    keys = [(1, *REQUEST.records), (1, bytes(32)), (2, bytes(32))]
+    with reader._handover:
+        for _ in range(2):
+            assert await reader.read_uploads(keys) == REQUEST.records
+            reader._channel.close()
+            await reader._channel.closed
+    assert await reader.read_uploads(keys) == {}
