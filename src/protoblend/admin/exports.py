@@ -32,7 +32,7 @@ class RoundExport:
 
         `space` may be omitted if the round has only one. Raises `ValueError`.
         """
-        from protoblend.aggregation import select_parameters
+        from protoblend.protocol.parameters import select_parameters
 
         record, uploads = self.manifest.record, dict(sorted(self.uploads.items()))
         spaces = sorted({upload.space for upload in uploads.values()})

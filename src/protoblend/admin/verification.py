@@ -24,8 +24,8 @@ from protoblend.aggregation import (
     select_references,
     validate_parameters,
 )
-from protoblend.aggregation.references import FIRST_REFERENCE_VERSION
 from protoblend.protocol.blends import encode_blend
+from protoblend.protocol.parameters import FIRST_REFERENCE_VERSION
 from protoblend.protocol.rounds import Manifest, compute_input_digest
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import Upload, compute_digest, compute_upload_digest

@@ -5,7 +5,7 @@ from protoblend.aggregation.golden import verify_golden_digest, verify_version_o
 from protoblend.aggregation.references import predict_references, select_references
 from protoblend.aggregation.rounds import PreparedRound
 from protoblend.aggregation.spaces import BlendTile
-from protoblend.aggregation.strategies import (
+from protoblend.protocol.parameters import (
     SUPPORTED_ALGORITHM_VERSIONS,
     select_parameters,
     validate_parameters,

@@ -1,5 +1,6 @@
 """`aggregate`: the cluster's kernel on NumPy arrays."""
 
+import functools
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -8,13 +9,11 @@ from numpy.typing import ArrayLike, NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.native.jit import map_ranges
-from protoblend.aggregation.references import mark_references
-from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, Recipients, SiteTable
-from protoblend.aggregation.strategies import prepare_space, validate_parameters
-from protoblend.aggregation.versions import STAGES, Stages
+from protoblend.aggregation.rounds import PreparedRound
+from protoblend.protocol.blends import COMPACT_TAG
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION, MAX_SAMPLE_COUNT
+from protoblend.protocol.parameters import validate_parameters
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, RoundRecord, Strategy
-from protoblend.protocol.sketches import MEAN_ONLY_EVIDENCE, Sketches, compute_sketch
 from protoblend.protocol.uploads import Upload
 from protoblend.runtime.cpus import get_cpu_count
 
@@ -55,70 +54,48 @@ def aggregate(
         thread_count = get_cpu_count()
     if thread_count < 1:
         raise ValueError(f"thread_count is {thread_count}; expected at least 1")
-    values = _convert_array("prototypes", prototypes)
-    table = _build_table(
-        values, _convert_array("sample_counts", sample_counts), STAGES[algorithm_version]
+    rows, counts = _convert_prototypes(
+        _convert_array("prototypes", prototypes), _convert_array("sample_counts", sample_counts)
     )
-    if tags is not None:
-        table.tags[:] = _convert_tags(tags, len(values))
-    means = _convert_means(unlabelled_means, values.shape)
-    if table.stages.reads_means:
-        addresses = means.ctypes.data + np.arange(len(means)) * means.strides[0]
-        table.mean_addresses[:] = np.where(np.isnan(means[:, 0]), 0, addresses)
+    site_tags = [{}] * len(rows) if tags is None else _convert_tags(tags, len(rows))
+    means = _convert_means(unlabelled_means, rows.shape)
     for site in excluded_sites:
-        if not (isinstance(site, int | np.integer) and 0 <= site < len(values)):
-            raise ValueError(f"excluded_sites has {site!r}; expected 0 to {len(values) - 1}")
-        table.excluded_sites.append(int(site))
-    table.class_masks[table.excluded_sites] = 0
+        if not (isinstance(site, int | np.integer) and 0 <= site < len(rows)):
+            raise ValueError(f"excluded_sites has {site!r}; expected 0 to {len(rows) - 1}")
+    site_ids = [f"{site:09d}" for site in range(len(rows))]
+    uploads = map(functools.partial(_create_upload, space), rows, counts, site_tags, means)
+    uploads_by_id = dict(zip(site_ids, uploads, strict=True))
     record = RoundRecord(
         round=0,
         strategy=strategy,
         parameters=dict(parameters or {}),
         algorithm_version=algorithm_version,
+        excluded_sites=tuple(site_ids[site] for site in excluded_sites),
     )
-    references = _list_references(record, table, space, values, means)
-    indices = np.full(len(values), -1)
-    indices[references] = np.arange(len(references))
-    reference_table = table if len(references) == len(values) else table.select_sites(references)
-    create_blender = prepare_space(strategy, record.parameters, reference_table, thread_count)
-    blender = create_blender(Recipients(table, indices), thread_count)
-    tiles = blender.split_tiles(TILE_SIZE)
-    result = Aggregate(np.zeros(values.shape, np.float32), np.zeros(values.shape[:2]))
+    prepared = PreparedRound(record, uploads_by_id, "", thread_count)
+    tiles = prepared.plan_tiles(uploads_by_id, thread_count)
+    result = Aggregate(np.zeros(rows.shape, np.float32), np.zeros(counts.shape))
 
     def blend_tile(index: int, _: int) -> None:
-        sites = tiles[index]
-        tile = blender.compute_tile(sites)
-        result.support[sites] = tile.support[:, : values.shape[1]]
-        for site, rows, support in zip(sites, tile.rows, tile.support, strict=True):
-            (labels,) = support.nonzero()
-            result.blends[site, labels] = rows[: len(labels)]
+        for blend in tiles[index].compute_blends():
+            if blend.classes:
+                position = int(blend.site_id), list(blend.classes)
+                result.blends[position] = blend.get_prototypes()
+                result.support[position] = blend.support
 
     map_ranges(blend_tile, len(tiles), 1, thread_count)
     return result
 
 
-def _list_references(
-    record: RoundRecord, table: SiteTable, space: str, values: Floats, means: Rows
-) -> Integers:
-    """Return the reference sites that a cluster would choose."""
-    if not table.stages.samples_references:
-        return np.arange(len(values))
-
-    def sketch_site(site: int) -> int:
-        classes = np.flatnonzero(table.sample_counts[site])
-        counts = tuple(map(int, table.sample_counts[site, classes]))
-        rows = (values[site, classes].astype("<f4") + np.float32(0)).tobytes()
-        mean = (means[site] + np.float32(0)).tobytes() if table.mean_addresses[site] else b""
-        fields = tuple(map(int, classes)), counts, rows, table.tags[site], mean, len(mean)
-        return compute_sketch(Upload(space, table.dimension, *fields), record.algorithm_version)
-
-    def compute_sketches(sites: Integers) -> Sketches:
-        return np.fromiter(map(sketch_site, sites.tolist()), np.uint64)
-
-    evidence = MEAN_ONLY_EVIDENCE * (table.mean_addresses != 0)
-    evidence[table.class_masks != 0] = MEAN_ONLY_EVIDENCE + 1
-    evidence[table.excluded_sites] = 0
-    return np.flatnonzero(mark_references(record, evidence, compute_sketches))
+def _create_upload(
+    space: str, rows: Rows, counts: Integers, tags: dict[str, str], mean: Rows
+) -> Upload:
+    """Unlike `create_upload`, this allows any positive count. Adding 0 removes a zero's sign."""
+    classes, zero = np.flatnonzero(counts), np.float32(0)
+    labels = tuple(classes.tolist()), tuple(counts[classes].tolist())
+    mean_bytes = b"" if np.isnan(mean[0]) else (mean + zero).tobytes()
+    payload = (rows[classes] + zero).tobytes()
+    return Upload(space, rows.shape[1], *labels, payload, tags, mean_bytes, len(mean_bytes))
 
 
 def _convert_array(name: str, values: ArrayLike) -> NDArray[np.float64]:
@@ -141,7 +118,7 @@ def _convert_tags(tags: Sequence[Mapping[str, str]], site_count: int) -> list[di
             isinstance(text, str) for tag in site_tags.items() for text in tag
         ):
             raise ValueError(f"tags[{site}] is {site_tags!r:.80}; expected a mapping of strings")
-    return [dict(sorted(site_tags.items())) for site_tags in tags]
+    return [{key: items[key] for key in sorted(items) if key != COMPACT_TAG} for items in tags]
 
 
 def _convert_means(unlabelled_means: ArrayLike | None, shape: tuple[int, ...]) -> Rows:
@@ -165,14 +142,12 @@ def _convert_means(unlabelled_means: ArrayLike | None, shape: tuple[int, ...]) -
     return means
 
 
-def _build_table(
-    values: NDArray[np.float64], counts: NDArray[np.float64], stages: Stages
-) -> SiteTable:
+def _convert_prototypes(values: Floats, counts: Floats) -> tuple[Rows, Integers]:
     if values.ndim != 3:
         raise ValueError(
             f"prototypes has shape {values.shape}; expected [sites, classes, dimension]"
         )
-    site_count, class_count, dimension = values.shape
+    _, class_count, dimension = values.shape
     if class_count > CLASS_COUNT or not 1 <= dimension <= MAX_DIMENSION:
         raise ValueError(
             f"prototypes has {class_count} classes and dimension {dimension}; expected at most "
@@ -180,9 +155,7 @@ def _build_table(
         )
     if counts.shape != values.shape[:2]:
         raise ValueError(f"sample_counts has shape {counts.shape}; expected {values.shape[:2]}")
-    sample_counts = np.zeros((site_count, CLASS_COUNT))
-    sample_counts[:, :class_count] = counts
-    is_invalid = np.clip(np.rint(sample_counts), 0, MAX_SAMPLE_COUNT) != sample_counts
+    is_invalid = np.clip(np.rint(counts.astype(np.float64)), 0, MAX_SAMPLE_COUNT) != counts
     if is_invalid.any():
         site, label = np.argwhere(is_invalid)[0]
         raise ValueError(
@@ -199,9 +172,4 @@ def _build_table(
             f"prototypes[{site}, {label}, {index}] is {values[site, label, index]}; expected a "
             "finite float32"
         )
-    row_indices = np.arange(site_count)[:, None] * class_count + np.arange(CLASS_COUNT)
-    is_present = sample_counts > 0
-    addresses = (rows.ctypes.data + row_indices * (4 * dimension)) * is_present
-    masks, tags = is_present @ CLASS_BITS, [dict[str, str]()] * site_count
-    means = np.zeros(site_count, np.int64)
-    return SiteTable(dimension, addresses, sample_counts, masks, means, [], tags, rows, stages)
+    return rows, counts.astype(np.int64)

@@ -10,9 +10,9 @@ import numpy as np
 
 from protoblend.aggregation.native.averaging import MAX_FLOAT32
 from protoblend.aggregation.rounds import PreparedRound
-from protoblend.aggregation.strategies import SUPPORTED_ALGORITHM_VERSIONS
 from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, encode_blend
 from protoblend.protocol.limits import CLASS_COUNT, MIN_UNLABELLED_COUNT
+from protoblend.protocol.parameters import SUPPORTED_ALGORITHM_VERSIONS
 from protoblend.protocol.rounds import RoundRecord, Strategy
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, create_upload
 

@@ -14,15 +14,13 @@ from numpy.typing import NDArray
 from protoblend.aggregation.arithmetic import Integers, mix_bits
 from protoblend.aggregation.versions import STAGES
 from protoblend.protocol import sketches as fields
+from protoblend.protocol.parameters import REFERENCE_COUNT_PARAMETER
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.sketches import MEAN_ONLY_EVIDENCE, Sketches, compute_sketch
 from protoblend.protocol.uploads import Upload
 
 Flags = NDArray[np.bool_]
 
-FIRST_REFERENCE_VERSION = min(key for key, stages in STAGES.items() if stages.samples_references)
-REFERENCE_COUNT_PARAMETER = "reference_count"
-REFERENCE_COUNT_RANGE = (1, 2**20)
 # The baselines average over all holders, which a smaller sample estimates well enough.
 _DEFAULT_REFERENCE_COUNTS = {"peer": 50_000, "fedapa": 8192, "fedproto": 8192}
 # Up to this multiple of `reference_count`, every labelled site is a reference site.
@@ -58,7 +56,7 @@ def select_references(record: RoundRecord, site_ids: Sequence[str], sketches: Sk
         index = bisect.bisect_left(site_ids, site_id)
         if index < len(site_ids) and site_ids[index] == site_id:
             evidence[index] = 0
-    return mark_references(record, evidence, sketches.__getitem__)
+    return _mark_references(record, evidence, sketches.__getitem__)
 
 
 def predict_references(record: RoundRecord, sketches: Sketches, scale: float) -> Flags:
@@ -69,7 +67,7 @@ def predict_references(record: RoundRecord, sketches: Sketches, scale: float) ->
     if not STAGES[record.algorithm_version].samples_references:
         return np.ones(len(sketches), np.bool_)
     evidence = fields.EVIDENCE.extract_values(sketches)
-    return mark_references(record, evidence, sketches.__getitem__, scale)
+    return _mark_references(record, evidence, sketches.__getitem__, scale)
 
 
 def select_reference_uploads(
@@ -86,11 +84,11 @@ def select_reference_uploads(
         values = (compute_sketch(uploads[site_ids[site]], version) for site in sites.tolist())
         return np.fromiter(values, np.uint64)
 
-    is_reference = mark_references(record, evidence, compute_sketches).tolist()
+    is_reference = _mark_references(record, evidence, compute_sketches).tolist()
     return {site_id: uploads[site_id] for site_id in itertools.compress(site_ids, is_reference)}
 
 
-def mark_references(
+def _mark_references(
     record: RoundRecord,
     evidence: Integers,
     get_sketches: Callable[[Integers], Sketches],

@@ -11,10 +11,10 @@ from protoblend.aggregation.dimensions import DefaultDimensions
 from protoblend.aggregation.references import has_sample_size, select_reference_uploads
 from protoblend.aggregation.sites import NO_HOLDER_REASON, TILE_SIZE
 from protoblend.aggregation.spaces import Batch, BlendTile, PreparedSpace, SpaceKey
-from protoblend.aggregation.strategies import select_parameters, validate_parameters
 from protoblend.aggregation.versions import STAGES
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.explanations import ClassExplanation, PeerWeight
+from protoblend.protocol.parameters import select_parameters, validate_parameters
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.uploads import Upload
 

@@ -21,12 +21,12 @@ from protoblend.aggregation import (
     select_references,
     verify_version_once,
 )
-from protoblend.aggregation.references import FIRST_REFERENCE_VERSION, REFERENCE_COUNT_PARAMETER
 from protoblend.control.archive.manifests import ReceiptArchive
 from protoblend.control.archive.reader import LostRecordsError
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.receipts import RoundReceipts
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.parameters import FIRST_REFERENCE_VERSION, REFERENCE_COUNT_PARAMETER
 from protoblend.protocol.rounds import Manifest, RoundRecord
 from protoblend.protocol.sketches import SPACE
 from protoblend.protocol.uploads import Upload

@@ -5,7 +5,6 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from protoblend.aggregation import select_parameters, validate_parameters
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.membership.upgrades import Upgrader
 from protoblend.control.state.commands import (
@@ -20,6 +19,7 @@ from protoblend.control.state.machine import ClusterState, merge_settings
 from protoblend.protocol.admin import ChangeRevision, ClusterVersions, NodeStatus
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
+from protoblend.protocol.parameters import select_parameters, validate_parameters
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.replication.voters import Membership, get_majority_size
 from protoblend.reporting.status import StatusReader

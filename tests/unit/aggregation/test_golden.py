@@ -15,6 +15,7 @@ from protoblend.aggregation.peer.search import (
     space_statistics,
     type_classifier,
 )
+from protoblend.protocol.parameters import PARAMETER_RANGES
 from protoblend.protocol.rounds import RoundRecord
 
 
@@ -28,7 +29,7 @@ def test_other_bytes_are_rejected(monkeypatch):
 @pytest.mark.parametrize("name", rule.PeerParameters._fields)
 def test_digest_depends_on_parameter(monkeypatch, name):
     value = rule.PeerParameters._field_defaults[name]
-    value = value + 1 if isinstance(rule.PARAMETER_RANGES[name][0], int) else 1.2 * value
+    value = value + 1 if isinstance(PARAMETER_RANGES["peer"][name][0], int) else 1.2 * value
 
     def create_record(strategy, parameters, **fields):
         changes = {name: value} if strategy == "peer" else {}

@@ -7,10 +7,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from protoblend.aggregation.baselines import fedapa
-from protoblend.aggregation.peer import rule
 from protoblend.protocol import limits
 from protoblend.protocol.blends import PEERS_ONLY_TAG
+from protoblend.protocol.parameters import PARAMETER_RANGES
 from protoblend.protocol.uploads import create_upload
 from tests.unit.aggregation.fleets import (
     STRATEGIES,
@@ -22,7 +21,6 @@ from tests.unit.aggregation.fleets import (
 
 MAX_FLOAT32 = float(np.finfo(np.float32).max)
 MAGNITUDES = [0.0, 1.4e-45, 1e-38, 1e-20, 1.0, 1e20, MAX_FLOAT32]
-PARAMETER_RANGES = {"peer": rule.PARAMETER_RANGES, "fedapa": fedapa.PARAMETER_RANGES}
 
 
 def check_round(uploads, **record_fields):

@@ -8,13 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.aggregation.arithmetic import (
-    MAX_DECAY_EXPONENT,
-    Floats,
-    Integers,
-    Rows,
-    compute_decay,
-)
+from protoblend.aggregation.arithmetic import Floats, Integers, Rows, compute_decay
 from protoblend.aggregation.baselines.fedproto import (
     ClassMeans,
     FedProtoBlender,
@@ -66,9 +60,6 @@ class FedApaParameters(NamedTuple):
     """The parameters of `fedapa`, with their defaults."""
 
     temperature: float = 0.5
-
-
-PARAMETER_RANGES = {"temperature": (2 / MAX_DECAY_EXPONENT, 1e6)}
 
 
 class _Workspace(NamedTuple):

@@ -9,7 +9,8 @@ from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import start_call
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
-from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
+from protoblend.aggregation.peer.blending.fleet import Fleet
+from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.local_scales import Candidates, LocalScales, ScaleQueries
@@ -22,10 +23,7 @@ from protoblend.aggregation.peer.search.type_limits import (
     limit_classes,
     mark_other_types,
 )
-from protoblend.aggregation.peer.search.unlike_curves import (
-    TYPE_SAMPLE_SIZE,
-    remove_unlike_curves,
-)
+from protoblend.aggregation.peer.search.unlike_curves import TYPE_SAMPLE_SIZE, remove_unlike_curves
 from protoblend.aggregation.peer.space import PeerSpace, compute_noise
 from protoblend.aggregation.sites import (
     CLASS_BITS,

@@ -12,7 +12,8 @@ from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.curves import is_distant_pair, is_faulty_pair
-from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
+from protoblend.aggregation.peer.blending.fleet import Fleet
+from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.refinement import compute_refined_keys
 from protoblend.aggregation.peer.search.room_types import RoomTypes

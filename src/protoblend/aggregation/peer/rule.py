@@ -71,25 +71,6 @@ class PeerParameters(NamedTuple):
     room_type_penalty: float = 100.0
 
 
-PARAMETER_RANGES = {
-    "peer_count": (1, 256),
-    "half_weight_samples": (0.0, 1e6),
-    "sharpness": (1e-3, 1e3),
-    "max_exponent": (0.0, 16.0),
-    "abstention_ratio": (1.0, 1e12),
-    "overlap_penalty": (0.0, 1e3),
-    "outlier_ratio": (1.0, 1e12),
-    "alignment": (0.0, 0.99),
-    "masking": (0.0, 1e3),
-    "min_cold_start_peers": (1, 256),
-    "all_pairs_limit": (0, 2**31),
-    "candidate_count": (32, 16384),
-    "room_type_penalty": (0.0, 1e6),
-}
-# The parameters that algorithm version 1 lacks.
-VERSION_2_PARAMETERS = frozenset({"all_pairs_limit", "candidate_count", "room_type_penalty"})
-
-
 class Neighborhood(NamedTuple):
     """The distances that set the weights of one site's peers, in every class."""
 

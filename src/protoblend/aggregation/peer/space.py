@@ -3,40 +3,26 @@
 import functools
 
 import numpy as np
-from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
-from protoblend.aggregation.native.averaging import MAX_FLOAT32
-from protoblend.aggregation.native.jit import compile_kernel, map_ranges, start_call
-from protoblend.aggregation.native.simd import allocate_aligned
+from protoblend.aggregation.native.jit import compile_kernel, start_call
 from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
-from protoblend.aggregation.peer.blending.alignment import summarize_sites
 from protoblend.aggregation.peer.blending.cohort_ranges import CohortRanges
-from protoblend.aggregation.peer.blending.curves import (
-    Curves,
-    is_distant_pair,
-    is_faulty_pair,
-    measure_curves,
-)
-from protoblend.aggregation.peer.blending.targets import HOLDER_DTYPE
-from protoblend.aggregation.peer.blending.tiles import Fleet
+from protoblend.aggregation.peer.blending.curves import is_distant_pair
+from protoblend.aggregation.peer.blending.fleet import describe_fleet
 from protoblend.aggregation.peer.cold_start import TagBlender
 from protoblend.aggregation.peer.search.cells import Cells, CentroidSearch
 from protoblend.aggregation.peer.search.distances import SITE_MASK
 from protoblend.aggregation.peer.search.local_scales import Candidates, LocalScales, ScaleSites
 from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.signatures import Signatures
-from protoblend.aggregation.peer.search.space_statistics import (
-    SpaceStatistics,
-    estimate_space_statistics,
-)
+from protoblend.aggregation.peer.search.space_statistics import estimate_space_statistics
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.peer.search.unlike_curves import is_scale_between_types
-from protoblend.aggregation.quantization import PeerRows, SiteRows
-from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts, invert_shared_counts
+from protoblend.aggregation.quantization import SiteRows
+from protoblend.aggregation.sites import SiteTable, invert_counts
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.protocol.room_types import compute_room_type_bucket
 
 
 class PeerSpace:
@@ -62,7 +48,7 @@ class PeerSpace:
         self._statistics = statistics = estimate_space_statistics(
             signatures, parameters, not uses_cells, thread_count
         )
-        self.fleet = _describe_fleet(table, statistics, parameters, thread_count)
+        self.fleet = describe_fleet(table, statistics, parameters, thread_count)
         noise = compute_noise(signatures.rows.weights, invert_counts(table.sample_counts))
         self.typical_noise = float(compute_lower_median(noise[statistics.sample], default=1.0))
         self.cells: Cells | None = None
@@ -147,57 +133,3 @@ def _average_inverse_counts(reliabilities: Floats, inverse_counts: Floats, noise
             evidence += reliabilities[site, label]
             total += reliabilities[site, label] * inverse_counts[site, label]
         noise[site] = total / evidence if evidence > 0 else 0.0
-
-
-def _describe_fleet(
-    table: SiteTable,
-    statistics: SpaceStatistics,
-    parameters: rule.PeerParameters,
-    thread_count: int,
-) -> Fleet:
-    site_count, rows = len(table.addresses), statistics.peer_rows
-    holders = allocate_aligned((CLASS_COUNT, site_count), HOLDER_DTYPE)
-    curves = measure_curves(table, rows.quantizer.feature_weights, thread_count)
-    fill_range = functools.partial(
-        _fill_holders, rows, curves, invert_shared_counts(table), holders
-    )
-    map_ranges(fill_range, site_count, BATCH_SIZE, thread_count)
-    # The scale of two peers is their distance, which would admit a faulty one.
-    has_scale = not table.stages.screens_holders or not is_faulty_pair(curves, statistics.sample)
-    name_indices, names = table.room_type_tags
-    return Fleet(
-        table.stages,
-        rule.widen_cutoff(parameters, statistics.fleet_scale, statistics.typical_distance),
-        statistics.fleet_scale if has_scale else 0.0,
-        np.minimum(rows.quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),
-        table.class_masks.astype(np.int32),
-        holders,
-        rows,
-        summarize_sites(table, rows.weights, rows.quantizer, parameters.alignment, thread_count),
-        curves,
-        np.zeros(site_count, np.int64),
-        np.full(site_count, np.inf),
-        np.array(list(map(compute_room_type_bucket, names)), np.int64)[name_indices],
-    )
-
-
-@compile_kernel
-def _fill_holders(
-    rows: PeerRows,
-    curves: Curves,
-    inverse_counts: Floats,
-    holders: NDArray[np.void],
-    start: int,
-    stop: int,
-) -> None:
-    for site in range(start, stop):
-        index = rows.starts[site]
-        for label in range(CLASS_COUNT):
-            record = holders[label, site]
-            record["address"], record["index"] = curves.addresses[site, label], index
-            record["reliability"] = rows.weights[site, label]
-            record["inverse_count"] = inverse_counts[site, label]
-            record["squared_norm"] = rows.squared_norms[site, label]
-            record["scale"] = rows.scales[site, label]
-            record["slope"], record["step"] = curves.slopes[site], curves.steps[site]
-            index += rows.masks[site] >> label & 1

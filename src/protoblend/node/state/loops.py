@@ -3,12 +3,12 @@
 import functools
 from collections.abc import Awaitable, Callable
 
-from protoblend.aggregation import validate_parameters
 from protoblend.config.node import ConfigError
 from protoblend.control.archive.retention import delete_expired_segments
 from protoblend.control.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from protoblend.control.membership.roles import Loop
 from protoblend.node.state.wiring import Node
+from protoblend.protocol.parameters import validate_parameters
 from protoblend.replication.disk import SegmentDisk
 from protoblend.reporting.report.recorder import OutcomeRecorder
 from protoblend.runtime.tasks import run_periodically

@@ -21,10 +21,7 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows, compute_row_distance
 from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
-from protoblend.aggregation.native.simd import (
-    get_address,
-    view_row,
-)
+from protoblend.aggregation.native.simd import get_address, view_row
 from protoblend.aggregation.peer.blending.curves import (
     Curves,
     TypicalCurve,
@@ -32,6 +29,7 @@ from protoblend.aggregation.peer.blending.curves import (
     is_curve_steep,
     measure_curve,
 )
+from protoblend.aggregation.peer.blending.fleet import Fleet
 from protoblend.aggregation.peer.blending.prescreening import (
     MAX_DEVIATION_RATIO,
     Pivot,
@@ -46,7 +44,6 @@ from protoblend.aggregation.peer.search.distances import (
     insert_key,
 )
 from protoblend.aggregation.peer.search.selection import MIN_MEDIAN_COUNT, Selection
-from protoblend.aggregation.quantization import PeerRows
 from protoblend.protocol.limits import CLASS_COUNT
 
 # The following are ratios of squared distances.
@@ -79,19 +76,17 @@ class _Workspace(NamedTuple):
 
 
 def screen_holders(
-    curves: Curves,
-    records: NDArray[np.void],
-    peers: PeerRows,
+    fleet: Fleet,
     own_addresses: Integers,
     is_inside: NDArray[np.bool_],
-    outside_masks: Integers,
     selection: Selection,
     is_suspect: NDArray[np.bool_],
 ) -> None:
     """Remove wrong rows from `selection`, and mark suspect holders by `[class, query, rank]`.
 
-    See `CohortRanges` for `is_inside` by query, and `outside_masks` by site.
+    See `CohortRanges` for `is_inside`.
     """
+    curves = fleet.curves
     work = _Workspace(
         np.zeros(len(curves.steps), np.int32),
         np.empty(2, np.int64),
@@ -103,23 +98,19 @@ def screen_holders(
         np.zeros(len(own_addresses), np.int64),
         allocate_pivot(len(curves.steps), len(curves.feature_weights), selection.keys.shape[2]),
     )
-    _screen_holders(
-        curves, records, peers, own_addresses, is_inside, outside_masks, selection, is_suspect, work
-    )
+    _screen_holders(fleet, own_addresses, is_inside, selection, is_suspect, work)
 
 
 @compile_kernel
 def _screen_holders(
-    curves: Curves,
-    records: NDArray[np.void],
-    peers: PeerRows,
+    fleet: Fleet,
     own_addresses: Integers,
     is_inside: NDArray[np.bool_],
-    outside_masks: Integers,
     selection: Selection,
     is_suspect: NDArray[np.bool_],
     work: _Workspace,
 ) -> None:
+    curves = fleet.curves
     for query in range(len(own_addresses)):
         typical = _measure_neighborhood(curves, own_addresses[query], selection, query, work)
         for field in range(len(typical)):
@@ -129,10 +120,15 @@ def _screen_holders(
         for query in range(len(own_addresses)):
             keys = selection.keys[label, query, : selection.counts[label, query]]
             is_clean = len(keys) >= MIN_MEDIAN_COUNT and is_class_clean(
-                records, peers, label, keys, _get_typical_curve(work, query), work.pivot
+                fleet.holders,
+                fleet.peer_rows,
+                label,
+                keys,
+                _get_typical_curve(work, query),
+                work.pivot,
             )
             for key in keys[: len(keys) * is_inside[query]]:
-                is_clean &= outside_masks[key & SITE_MASK] == 0
+                is_clean &= fleet.outside_masks[key & SITE_MASK] == 0
             work.clean_masks[query] |= is_clean << label
     for query in range(len(own_addresses)):
         own, mark, typical = own_addresses[query], query + 1, _get_typical_curve(work, query)
@@ -169,7 +165,7 @@ def _screen_holders(
                 ):
                     tolerance = _CONFIRMED_TOLERANCE if are_agreed else 1.0
                     is_wrong = is_curve_steep(curves, site, typical, typical.first_label, tolerance)
-                outside_mask = outside_masks[site] * is_inside[query]
+                outside_mask = fleet.outside_masks[site] * is_inside[query]
                 is_wrong |= outside_mask >> label & 1 != 0
                 if is_steep or is_wrong or outside_mask != 0:
                     work.suspect_marks[site], has_suspect = mark, True

@@ -17,15 +17,6 @@ from protoblend.aggregation.native.simd import allocate_aligned, get_address, pr
 from protoblend.aggregation.peer.rule import Holders
 from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distance
 
-# All inputs for one holder of one class, which fill one cache line. `index` and `scale` are as in
-# `PeerRows`, and `slope` and `step` as in `Curves`.
-HOLDER_DTYPE = np.dtype(
-    [("address", "i8"), ("index", "i8")]
-    + [
-        (name, "f8")
-        for name in ("reliability", "inverse_count", "squared_norm", "scale", "slope", "step")
-    ]
-)
 # At least the largest `peer_count`. At dimension 256 the buffer fits in the L2 cache.
 _CAPACITY = 1024
 _PREFETCH_DISTANCE = 2

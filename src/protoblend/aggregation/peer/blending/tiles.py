@@ -21,16 +21,14 @@ from protoblend.aggregation.peer.blending.calibration import (
     allocate_calibration,
     calibrate_blend,
 )
-from protoblend.aggregation.peer.blending.curves import Curves
+from protoblend.aggregation.peer.blending.fleet import Fleet
 from protoblend.aggregation.peer.blending.masking import (
     MAX_UNMASKED_WEIGHT,
     find_dominant_holder,
     mask_class,
     round_support,
 )
-from protoblend.aggregation.peer.blending.screening import (
-    screen_holders,
-)
+from protoblend.aggregation.peer.blending.screening import screen_holders
 from protoblend.aggregation.peer.blending.targets import (
     HolderBuffer,
     allocate_holder_buffer,
@@ -42,7 +40,6 @@ from protoblend.aggregation.peer.rule import (
     BANDWIDTH_RANK,
     Holders,
     Neighborhood,
-    PeerParameters,
     define_neighborhood,
     weigh_holders,
 )
@@ -62,32 +59,9 @@ from protoblend.aggregation.peer.search.type_limits import (
     TypeRules,
     apply_type_rules,
 )
-from protoblend.aggregation.quantization import PeerRows
 from protoblend.aggregation.sites import TileBlends
-from protoblend.aggregation.versions import Stages
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import ALL_ROOM_TYPES
-
-
-class Fleet(NamedTuple):
-    """The kernel's input arrays for the reference sites of a space."""
-
-    stages: Stages
-    parameters: PeerParameters
-    scale: float
-    feature_weights: Rows
-    class_masks: NDArray[np.int32]
-    # `[class, site]` of HOLDER_DTYPE.
-    holders: NDArray[np.void]
-    peer_rows: PeerRows
-    # `[site, ...]`
-    summaries: Rows
-    curves: Curves
-    # `[site]`: see `CohortRanges`. They need `checks_cohort_ranges`.
-    outside_masks: Integers
-    max_scales: Floats
-    # `[site]`: from the uploaded tag, by which a withdrawal finds it, and not the inferred type.
-    room_type_buckets: Integers
 
 
 class Reach(NamedTuple):
@@ -174,16 +148,7 @@ def blend_tile(
         del keys
     if fleet.stages.screens_holders:
         had_holders = tile.selection.counts > 0
-        screen_holders(
-            fleet.curves,
-            fleet.holders,
-            fleet.peer_rows,
-            own.addresses,
-            reach.is_inside,
-            fleet.outside_masks,
-            tile.selection,
-            workspace.is_suspect,
-        )
+        screen_holders(fleet, own.addresses, reach.is_inside, tile.selection, workspace.is_suspect)
         tile.is_rejected[:] = had_holders & (tile.selection.counts == 0)
     _blend_tile(fleet, own, tile, workspace)
     _find_holder_buckets(fleet.room_type_buckets, tile.selection, blends.holder_buckets)
@@ -225,12 +190,7 @@ def _select_peers(
         nearest = decode_distance(nearest_keys[0]) if count else 0.0
         bandwidth = decode_distance(nearest_keys[count - 1]) if count else 0.0
         neighborhood = define_neighborhood(
-            nearest,
-            bandwidth,
-            reach.bandwidth_factors[query],
-            limit,
-            fleet.scale,
-            fleet.parameters,
+            nearest, bandwidth, reach.bandwidth_factors[query], limit, fleet.scale, fleet.parameters
         )
         for field in range(len(neighborhood)):
             tile.neighborhoods[query, field] = neighborhood[field]

@@ -102,10 +102,7 @@ def encode_key(distance: float, site: int) -> int:
 
 
 @compile_subroutine
-def insert_key(
-    key: int,
-    smallest: Integers,
-) -> None:
+def insert_key(key: int, smallest: Integers) -> None:
     """Keep the `smallest` keys in ascending order."""
     if key < smallest[-1]:
         for rank in range(len(smallest)):

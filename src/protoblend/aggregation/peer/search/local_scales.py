@@ -135,11 +135,7 @@ class LocalScales:
         return self._scales[cell]
 
     def raise_limits(
-        self,
-        queries: ScaleQueries,
-        keys: Integers,
-        nearest_keys: Integers,
-        candidates: Candidates,
+        self, queries: ScaleQueries, keys: Integers, nearest_keys: Integers, candidates: Candidates
     ) -> Floats:
         """Return the distance limits of `queries`, which have `keys` to the `candidates`.
 

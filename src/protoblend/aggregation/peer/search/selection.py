@@ -20,11 +20,7 @@ from protoblend.aggregation.native.simd import (
     prefetch_line,
     rank_lanes,
 )
-from protoblend.aggregation.peer.search.distances import (
-    NO_PEER_KEY,
-    SITE_MASK,
-    insert_lanes,
-)
+from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, insert_lanes
 from protoblend.protocol.limits import CLASS_COUNT
 
 _MAX_BATCH_SIZE = 224
