@@ -242,11 +242,6 @@ async def test_a_killed_node_of_an_earlier_release_keeps_its_last_receipt(tmp_pa
     shutil.rmtree(cluster.get_data_directory("node1") / "etcd/member/wal")
     disks = read_survivor(cluster, "node1", tmp_path)
     assert "write-ahead log is missing" in disks.log_failures[0]
-    print(
-        "DEBUG",
-        disks.checkpoint_index,
-        decode_state(find_newest_checkpoint(disks.stores[0])[1]).open_round.upload_count,
-    )
     assert disks.state.open_round.upload_count == 2
     assert list_checkpointed_rounds(cluster, "node1") == {2: 0}
 
