@@ -274,7 +274,9 @@ class AggregatorRole(Role):
         log = follower.record_log
         assert log is not None
         log.level_4.record_index = WalWitness(disk.member_directory, members).record_index
-        self._level_4_writer = Level4Writer(bundle.data_directory, log, replicator.replica)
+        self._level_4_writer = Level4Writer(
+            disk.directory, disk.member_directory, log, replicator.replica
+        )
         self._supervisor = Supervisor(
             bundle,
             self._recorder,

@@ -51,7 +51,7 @@ class WalWitness:
                     revision, term = await asyncio.shield(self._update)
                     if revision >= index:
                         return term
-        except (OSError, ValueError) as error:
+        except OSError as error:
             raise UnavailableError(f"cannot record the end of etcd's log: {error!r}") from None
         raise UnavailableError(f"this node's etcd member lacks revision {index}")
 
@@ -62,7 +62,9 @@ class WalWitness:
         directory = self._directory / "wal"
 
         def find_end() -> tuple[wal.WalPosition, int]:
-            start = wal.find_wal_start(directory, _read_position(self._directory))
+            start = wal.find_wal_start(directory)
+            with contextlib.suppress(ValueError):
+                start = wal.find_wal_start(directory, _read_position(self._directory))
             return start, wal.find_last_frame(directory, start).stop
 
         def write_position() -> None:
@@ -104,10 +106,14 @@ def _read_position(member_directory: Path) -> wal.WalPosition | None:
 class Level4Writer:
     """Copies the confirmed entries for `recover`, until a checkpoint on this disk covers them.
 
-    etcd compacts its log also if this disk is too full for the checkpoint.
+    etcd compacts its log also if this disk is too full for the checkpoint. At feature level 5,
+    this deletes the copy and the witness's files.
     """
 
-    def __init__(self, data_directory: Path, log: RecordLog, replica: Replica) -> None:
+    def __init__(
+        self, data_directory: Path, member_directory: Path, log: RecordLog, replica: Replica
+    ) -> None:
+        self._member_directory = member_directory
         self._directory = data_directory / _RECORD_DIRECTORY
         self._files = RecordFiles(self._directory)
         self._log = log
@@ -147,6 +153,8 @@ class Level4Writer:
 
     def _delete_entries(self, checkpoint_index: int) -> None:
         if self._log.is_active and checkpoint_index >= (self._stored_index or 0):
+            for name in (_WITNESS_FILE, _RELEASED_WITNESS_FILE):
+                (self._member_directory / name).unlink(missing_ok=True)
             shutil.rmtree(self._directory)
             self._has_files, self._stored_index = False, None
         else:
