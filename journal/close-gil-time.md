@@ -9,7 +9,7 @@ halve the GIL time for each site. It fell by a quarter.
 
 ## Method
 
-`python benchmarks/close.py` closes a round with 80,000 waiting polls in one process. It has no TLS,
+`python benchmarks/close.py`, in version 0.3.1, closes a round with 80,000 waiting polls in one process. It has no TLS,
 log or incoming calls, and its front ends discard what they receive. The machine had 32 cores and a
 load of 25 to 100, so the versions of each comparison ran at the same time. Figures are means of two
 to four closes, and compare only within a row. Differences below about 5% are noise.

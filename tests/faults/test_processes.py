@@ -21,6 +21,7 @@ from tests.support.faults.scenarios import create_matrix, verify_recovery
             "3-kill-leader-at-close",
             "3-pause-leader-before-close",
             "3-pause-storage-leader-before-close",
+            "3-pause-compute-leader-before-close",
         ],
     )
     + create_matrix([5], ("kill", "pause"), ("leader", "follower"), MOMENTS)
@@ -56,7 +57,9 @@ async def test_majority_fails(create_cluster, node_count, fault, moment):
 @pytest.mark.parametrize(
     ("node_count", "fault", "moment"),
     create_matrix((3, 5), ("kill", "kill-etcd"), MOMENTS)
-    + create_matrix([3], ["kill-front-ends", "kill-storage"], MOMENTS),
+    + create_matrix(
+        [3], ["kill-front-ends", "kill-storage", "kill-compute", "pause-compute"], MOMENTS
+    ),
 )
 async def test_every_node_fails(create_cluster, node_count, fault, moment):
     cluster = await create_cluster(node_count)

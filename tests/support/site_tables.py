@@ -113,7 +113,7 @@ class MemoryCluster:
         cache = UploadCache(
             SimpleNamespace(read_uploads=read_uploads, find_read_order=find_read_order)
         )
-        inputs = RoundInputs(node.follower, archive, cache, None, lambda: 600.0)
+        inputs = RoundInputs(node.follower, archive, cache, None)
         node.results = RoundResults(SimpleNamespace(get_live_job=get_live_job), None, inputs)
         node.summarizer = Summarizer(node.results, SimpleNamespace(call_all=call_all))
         file = file or SimpleNamespace(read_content=lambda: None, start_write=lambda _: None)

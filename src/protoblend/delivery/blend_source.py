@@ -1,4 +1,4 @@
-"""Gets a blend from the cheapest source: memory, the cache, its owner or a computation."""
+"""Gets a blend from the cheapest source: a board, the cache, its owner or a computation."""
 
 import asyncio
 import collections
@@ -6,18 +6,19 @@ import contextlib
 import functools
 import time
 
-from protoblend.control.consensus.follower import LogFollower
+import numpy as np
+
 from protoblend.delivery.blend_fetcher import BlendFetcher, BlendKey
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.node_client import NodeClient
-from protoblend.rounds.job import BlendWaiter, RoundJob
-from protoblend.rounds.owners import Owners
+from protoblend.rounds.job import RoundJob
 from protoblend.rounds.recomputer import BlendRecomputer
 from protoblend.rounds.scheduler import Scheduler
+from protoblend.rounds.state_copy import StateCopy
 from protoblend.runtime.hedging import call_hedged
-from protoblend.runtime.tasks import iterate_batches
+from protoblend.runtime.tasks import iterate_batches, spawn_task
 from protoblend.storage.blend_cache import AsyncBlendCache
 
 _OWNER_HEDGE_DELAY_SECONDS = 0.1
@@ -35,93 +36,79 @@ class BlendSource:
     def __init__(
         self,
         node_name: str,
-        follower: LogFollower,
+        copy: StateCopy,
         scheduler: Scheduler,
         recomputer: BlendRecomputer,
-        owners: Owners,
         cache: AsyncBlendCache,
         client: NodeClient,
     ) -> None:
         self._node_name = node_name
-        self._follower = follower
+        self._copy = copy
         self._scheduler = scheduler
         self._recomputer = recomputer
-        self._owners = owners
+        self._owners = copy.owners
         self._cache = cache
         self._client = client
         self._fetcher = BlendFetcher(client)
         self._retired_use_time = -_RETIRED_IDLE_SECONDS
 
-    def request_blend(self, round_number: int, site_id: str) -> asyncio.Future[Blend]:
-        """The site must have taken part in that closed round. Fails with `ProblemError`."""
-        job = self._scheduler.start_newest_job()
-        if job is None or job.round != round_number:
-            return asyncio.create_task(self._find_blend(BlendKey(round_number, site_id)))
-        if site_id not in job.blends and self._find_other_owner(site_id):
-            return asyncio.create_task(self._fetch_blend(job, site_id))
-        return job.request_blend(site_id)
+    def request_blends(self, round_number: int, site_ids: list[str]) -> None:
+        """Bring the blends of waiting sites onto the round's board, if that is still open."""
+        job = self._scheduler.find_job(round_number)
+        if job is None or job.board is None or job.task.done():
+            return
+        groups: dict[str, list[str]] = collections.defaultdict(list)
+        for site_id in job.select_missing(site_ids):
+            groups[self._owners.get_owner_name(site_id) or self._node_name].append(site_id)
+        job.request_blends(groups.pop(self._node_name, []))
+        for owner_name, group in groups.items():
+            spawn_task(self._fetch_blends(job, owner_name, group))
 
-    def try_add_waiter(self, round_number: int, site_id: str, waiter: BlendWaiter) -> bool:
-        """Like `request_blend` without a future. Return False unless the live job is the source."""
-        job = self._scheduler.start_newest_job()
-        if job is None or job.round != round_number or self._list_holders(round_number, site_id):
-            return False
-        if self._depends_on_owner(site_id):
-            return False
-        job.add_waiter(site_id, waiter)
-        return True
-
-    def is_computing(self, round_number: int) -> bool:
-        """Return whether this node has not finished its own shards of that closed round."""
-        return self._scheduler.computed_round < round_number
-
-    async def _fetch_blend(self, job: RoundJob, site_id: str) -> Blend:
+    async def _fetch_blends(self, job: RoundJob, owner_name: str, site_ids: list[str]) -> None:
         """Nodes finish their own sites at about the same time, and a transfer is then cheapest."""
-        while self._depends_on_owner(site_id) and not self._list_holders(job.round, site_id):
-            await asyncio.sleep(_OWNER_POLL_INTERVAL_SECONDS)
-        if not self._list_holders(job.round, site_id):
-            await job.wait_for_assigned_sites()
-        key, owner = BlendKey(job.round, site_id), self._find_other_owner(site_id)
-        blend = await self._fetcher.request_blend(key, owner) if owner else None
-        return blend or await self._compute_blend(key)
 
-    def _depends_on_owner(self, site_id: str) -> bool:
-        """The job of a node whose kernel fails never finishes."""
-        is_serving = self._node_name in self._owners.serving_nodes
-        return not is_serving and self._find_other_owner(site_id) is not None
+        def is_owner_busy() -> bool:
+            owner = self._owners.serving_nodes.get(owner_name)
+            return owner is not None and owner.computed_round < job.round and not job.task.done()
 
-    def _find_other_owner(self, site_id: str) -> NodeAddress | None:
-        addresses = (node.address for node in self._owners.get_owners(site_id)[:1])
-        return next((address for address in addresses if address.name != self._node_name), None)
+        with job.keep_running():
+            try:
+                # The job of a node whose kernel fails never finishes.
+                while is_owner_busy() and self._node_name not in self._owners.serving_nodes:
+                    await asyncio.sleep(_OWNER_POLL_INTERVAL_SECONDS)
+                if is_owner_busy():
+                    await job.wait_for_assigned_sites()
+                if owner := self._owners.serving_nodes.get(owner_name):
+                    keys = (BlendKey(job.round, site) for site in job.select_missing(site_ids))
+                    fetches = [self._fetcher.request_blend(key, owner.address) for key in keys]
+                    async for batch in iterate_batches(fetches, _BLENDS_PER_MESSAGE):
+                        job.publish_blends([blend for fetch in batch if (blend := await fetch)])
+            finally:
+                job.request_blends(site_ids)
 
     def _list_holders(self, round_number: int, site_id: str) -> list[NodeAddress]:
         """Return the other nodes that should hold the blend. A standby has old rounds only."""
-        is_live = round_number == self._follower.state.newest_closed_round
+        is_live = round_number == self._copy.state.newest_closed_round
         return [
             node.address
             for node in self._owners.get_owners(site_id)[: 1 if is_live else None]
             if node.computed_round >= round_number and node.address.name != self._node_name
         ]
 
-    async def _find_blend(self, key: BlendKey) -> Blend:
+    async def find_blend(self, key: BlendKey) -> Blend:
+        """The site must have taken part in that closed round. Raises `ProblemError`."""
         if blend := await self.get_stored_blend(key):
             return blend
         if holders := self._list_holders(key.round, key.site_id):
             with contextlib.suppress(UnavailableError):
                 fetch_from = functools.partial(self._fetcher.fetch_blend, key)
                 return await call_hedged(fetch_from, holders, _OWNER_HEDGE_DELAY_SECONDS)
-        return await self._compute_blend(key)
-
-    async def _compute_blend(self, key: BlendKey) -> Blend:
-        job = self._scheduler.start_newest_job()
-        if job is not None and job.round == key.round:
-            return await job.request_blend(key.site_id)
         return await self._recomputer.get_blend(key.round, key.site_id)
 
     async def read_blends(self, keys: list[BlendKey]) -> list[Blend | None]:
         """Answer another node, which may have finished its own sites slightly earlier."""
         job = self._scheduler.get_live_job()
-        if job and any(key.round == job.round and key.site_id not in job.blends for key in keys):
+        if job and any(key.round == job.round for key in keys):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_LATE_OWNER_TIMEOUT_SECONDS):
                     await job.wait_for_assigned_sites()
@@ -129,14 +116,11 @@ class BlendSource:
 
     async def get_stored_blend(self, key: BlendKey) -> Blend | None:
         """Return the blend if this node need not compute it."""
-        job = self._scheduler.get_live_job()
-        if job is not None and job.round == key.round:
-            return job.blends.get(key.site_id)
-        for job in self._scheduler.list_retired_jobs():
-            if job.round == key.round:
+        if job := self._scheduler.find_job(key.round):
+            if job is not self._scheduler.get_live_job():
                 self._retired_use_time = time.monotonic()
-                return job.blends.get(key.site_id)
-        if key.round == self._follower.state.newest_closed_round:
+            return job.board.find_blend(key.site_id) if job.board else None
+        if key.round == self._copy.state.newest_closed_round:
             return None
         return await self._cache.get_blend(key.site_id, key.round)
 
@@ -148,19 +132,20 @@ class BlendSource:
         jobs = self._scheduler.list_retired_jobs()
         for job in jobs:
             is_in_use = time.monotonic() - self._retired_use_time < _RETIRED_IDLE_SECONDS
-            if job is not jobs[-1] or (
-                self._scheduler.computed_round > job.round and not is_in_use
-            ):
+            is_superseded = self._scheduler.computed_round > job.round and not is_in_use
+            if job.task.done() and (job is not jobs[-1] or is_superseded):
                 await self._cache_job_blends(job)
 
     async def _cache_job_blends(self, job: RoundJob) -> None:
-        state = self._follower.state
+        state = self._copy.state
         blends_by_node: dict[NodeAddress, list[Blend]] = collections.defaultdict(list)
-        async for blends in iterate_batches(list(job.blends.values()), _BLENDS_PER_STEP):
-            for blend in blends:
-                if state.latest_rounds.get(blend.site_id) == job.round:
-                    for node in self._owners.get_owners(blend.site_id):
-                        blends_by_node[node.address].append(blend)
+        if board := job.board:
+            async for rows in iterate_batches(board.list_published_rows(), _BLENDS_PER_STEP):
+                for row, site_id in zip(rows, board.list_site_ids(np.array(rows)), strict=True):
+                    if state.latest_rounds.get(site_id) == job.round:
+                        blend = board.read_blend(row)
+                        for node in self._owners.get_owners(site_id):
+                            blends_by_node[node.address].append(blend)
         await asyncio.gather(*(self._send_blends(*item) for item in blends_by_node.items()))
         self._scheduler.release_retired_job(job)
         await self._cache.delete_below(state.oldest_upload_round)

@@ -1,6 +1,5 @@
 """Requests that wait in a front end while a round is computed. See journal/recovery.md."""
 
-import collections
 import functools
 import itertools
 import math
@@ -8,10 +7,9 @@ import time
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
-from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.errors import ProblemError
 from protoblend.serving.http.connection import Request
 from protoblend.serving.http.responses import create_fetch_error
-from protoblend.serving.ipc.messages import Failure, Reply
 
 MAX_WATCH_SECONDS = 40.0
 # For each call of `release_requests`. Only the failure of a node is urgent.
@@ -23,8 +21,6 @@ _MAX_FETCH_SECONDS = 1.5
 _MIN_OVERLOAD_FETCH_COUNT = 128
 # Under overload, a queue of this length is short enough that a ready blend is never slow.
 _MAX_OVERLOAD_FETCH_COUNT = 256
-# A fetch that the state process refused counts toward that limit for this long.
-_REFUSAL_SECONDS = 1.0
 # Overload ends this long after the last refusal.
 _RECOVERY_SECONDS = 5.0
 
@@ -80,27 +76,19 @@ class FetchAdmission:
     def __init__(self) -> None:
         # Oldest first, each with the function that refuses it.
         self._fetches: dict[Request, Callable[[ProblemError], None]] = {}
-        self._refusal_times = collections.deque[float](maxlen=_MAX_OVERLOAD_FETCH_COUNT)
         self._overload_time = -math.inf
 
-    def admit_fetch(self) -> None:
-        """Raises `ProblemError`."""
-        now = time.monotonic()
-        if now - self._overload_time < _RECOVERY_SECONDS:
-            while self._refusal_times and now - self._refusal_times[0] > _REFUSAL_SECONDS:
-                self._refusal_times.popleft()
-            if len(self._fetches) + len(self._refusal_times) >= _MAX_OVERLOAD_FETCH_COUNT:
-                self._overload_time = now
-                raise create_fetch_error()
-
     def start_fetch(self, request: Request, refuse: Callable[[ProblemError], None]) -> None:
+        """Raises `ProblemError`."""
+        now, is_full = time.monotonic(), len(self._fetches) >= _MAX_OVERLOAD_FETCH_COUNT
+        if is_full and now - self._overload_time < _RECOVERY_SECONDS:
+            self._overload_time = now
+            raise create_fetch_error()
         self._fetches[request] = refuse
 
-    def end_fetch(self, request: Request, reply: Reply | None) -> None:
-        del self._fetches[request]
-        if isinstance(reply, Failure) and reply.code is ErrorCode.OVERLOADED:
-            self._overload_time = time.monotonic()
-            self._refusal_times.append(self._overload_time)
+    def end_fetch(self, request: Request) -> None:
+        """Has no effect on a request with `wait`."""
+        self._fetches.pop(request, None)
 
     def refuse_slow_fetches(self) -> None:
         now = time.monotonic()

@@ -1,284 +1,403 @@
-"""The long poll: which version a site gets, and when.
+"""The long polls that a front end holds: which version a site gets, and when.
 
-The version is chosen after a read of the log that began after the request arrived. So it is never
-below a version that any node had served before.
+A poll is first checked by the state process, which names the site's latest closed round. It then
+gets the blend of that round, or of any later round whose board lists the site. Whenever a board
+cannot decide, or an operator has changed something since the check, the poll is checked again.
 """
 
 import asyncio
+import collections
 import itertools
+import logging
 import math
 import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 
-from protoblend.control.consensus.follower import LogFollower
-from protoblend.control.state.machine import ClusterState
-from protoblend.delivery.abandoned_fetches import AbandonedFetches
-from protoblend.delivery.blend_source import BlendSource
+import numpy as np
+
+from protoblend.delivery import messages
 from protoblend.delivery.timers import TimerBuckets
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
-from protoblend.rounds.clock import RoundClock
-from protoblend.rounds.inputs import create_blend_expired_error
+from protoblend.rounds.board import BoardReader
+from protoblend.rounds.errors import create_blend_expired_error
+from protoblend.rounds.messages import FailRequests, FindBlend, RequestBlends
 from protoblend.rounds.owners import Owners
-from protoblend.serving.access.authentication import Authenticator
-from protoblend.serving.calls import MAX_STEPS_PER_ITERATION, SharedWaits, SiteCall, StepQueue
-from protoblend.serving.http.responses import create_fetch_error
-from protoblend.serving.ipc import messages
-from protoblend.serving.metrics import Metrics
+from protoblend.serving.ipc.messages import Failure
 
-# A blend that exists is awaited for at least this long, whatever `wait_seconds` is.
+logger = logging.getLogger(__name__)
+
+# A blend that exists is awaited for at least this long, whatever the poll's `wait` is.
 _COMPUTE_TIMEOUT_SECONDS = 30.0
-_IDLE_SECONDS = 1.0
-# After one slow read of the log, the retries of every waiting site would make the next one slower.
-_MAX_REFUSALS_PER_STEP = 1024
+# Other work runs after this many polls.
+_BATCH_SIZE = 256
+_MIN_LAZY_WAIT_SECONDS = 1.0
 
 
-class _Poll:
-    """Implements `BlendWaiter`: a future and its callback would add six objects to each poll."""
+class Poll:
+    """One request. A subclass sends its response."""
 
     __slots__ = (
         "after",
-        "arrival_round",
-        "call",
+        "authorization",
+        "blend",
+        "checked",
         "compute_deadline",
         "deadline",
-        "delivery",
-        "future",
-        "is_fetch",
-        "lost_round",
-        "outcome",
+        "is_checking",
+        "is_pending",
+        "loss",
+        "pending_round",
         "receipt_round",
         "round",
+        "site_id",
         "timer_tick",
     )
 
     def __init__(
-        self, delivery: "Delivery", call: SiteCall, query: messages.GetBlend, limit_seconds: float
+        self, site_id: str, authorization: str, after: int, wait_seconds: float, receipt_round: int
     ) -> None:
-        self.delivery = delivery
-        self.call = call
-        self.after = max(query.after, 0)
+        self.site_id, self.authorization, self.after = site_id, authorization, max(after, 0)
         # The round whose blend the site expects. With `after=0`, it may not have uploaded yet.
-        self.receipt_round = query.receipt_round or (self.after and self.after + 1)
-        self.deadline = time.monotonic() + min(query.wait_seconds, limit_seconds)
-        self.is_fetch = not query.wait_seconds
-        # The first round whose blends were still to come on arrival. Their latency is measured.
-        self.arrival_round = 0
-        # A retained round that has no blends, because one of its uploads is lost.
-        self.lost_round = 0
-        self.timer_tick: int | None = None
+        self.receipt_round = receipt_round or (self.after and self.after + 1)
+        self.deadline = time.monotonic() + wait_seconds
+        self.is_pending, self.is_checking = True, False
+        # Of the latest check, and of the first.
+        self.checked, self.pending_round = _UNCHECKED, 0
         # The round whose blend is being computed or fetched (or 0), and how long it is awaited.
-        self.round = 0
-        self.compute_deadline = 0.0
-        # None if the poll waits on the live job directly.
-        self.future: asyncio.Future[Blend] | None = None
-        self.outcome: Blend | BaseException | None = None
+        self.round, self.compute_deadline = 0, 0.0
+        # A blend that has been found, while the token is checked again.
+        self.blend: Blend | None = None
+        # A retained round that has no blend for the site, because a record is lost.
+        self.loss: tuple[int, Failure] | None = None
+        self.timer_tick: int | None = None
 
-    def cancelled(self) -> bool:
-        return self.outcome is None and not self.call.is_pending
+    def accept_token(self) -> None:
+        """Called after each successful check."""
 
-    def set_result(self, outcome: Blend | BaseException) -> None:
-        self.outcome = outcome
-        self.delivery.queue_outcome(self)
+    def send_refusal(self, failure: Failure) -> None:
+        """Answer with the result of a check, which the state process has counted."""
+        self.send_error(failure.create_error())
 
-    set_exception = set_result
+    def send_blend(self, blend: Blend | None, owners: str) -> None:
+        raise NotImplementedError
 
-    def copy_outcome(self, future: asyncio.Future[Blend]) -> None:
-        if not future.cancelled():
-            self.set_result(future.exception() or future.result())
-
-    def end(self) -> None:
-        self.delivery.end_poll(self)
+    def send_error(self, error: ProblemError) -> None:
+        raise NotImplementedError
 
 
-class Delivery:
-    def __init__(
-        self,
-        follower: LogFollower,
-        authenticator: Authenticator,
-        source: BlendSource,
-        owners: Owners,
-        clock: RoundClock,
-        metrics: Metrics,
-        poll_limit_seconds: float,
-    ) -> None:
-        self._follower = follower
-        self._authenticator = authenticator
-        self._source = source
-        self._owners = owners
-        self._clock = clock
-        self._metrics = metrics
-        self._poll_limit_seconds = poll_limit_seconds
-        self._waits = SharedWaits()
-        self._steps = StepQueue()
+_UNCHECKED = messages.CheckedState()
+
+
+@dataclass
+class _OpenBoard:
+    reader: BoardReader
+    # By row, the polls whose blends have been requested. Some may have ended.
+    polls: dict[int, list[Poll]] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.is_awaited = np.zeros(self.reader.status.site_count, np.bool_)
+
+
+class LongPolls:
+    def __init__(self, send_message: Callable[[messages.FrontEndMessage], None]) -> None:
+        self._send_message = send_message
+        self._loop = asyncio.get_running_loop()
+        self._status = messages.DeliveryStatus()
+        self._owners = Owners()
         self._timers = TimerBuckets(self._expire_poll)
-        self._abandoned = AbandonedFetches()
-        # The polls that wait for a close, oldest first.
-        self._waiting: dict[_Poll, None] = {}
-        self._released_round = 0
-        # The last delivered round, and the monotonic time of its close.
-        self._close_time = 0, 0.0
-        self._start_time = time.monotonic()
+        self._polls: dict[Poll, None] = {}
+        # Each pending poll is in one of the following.
+        self._lazy_checks: list[Poll] = []
+        self._urgent_checks: list[Poll] = []
+        self._batches: dict[int, list[Poll]] = {}
+        # Those that wait for a close or for its board, oldest first.
+        self._waiting: dict[Poll, None] = {}
+        self._boards: dict[int, _OpenBoard] = {}
+        self._lookups: dict[tuple[int, str], list[Poll]] = {}
+        self._ready: collections.deque[tuple[Poll, BoardReader, int]] = collections.deque()
+        self._batch_ids = itertools.count()
+        self._counts = messages.CountBlends(0, {}, False)
 
-    @property
-    def has_backlog(self) -> bool:
-        """Whether blends are ready faster than they can be sent."""
-        return len(self._steps) > MAX_STEPS_PER_ITERATION
+    def start_poll(self, poll: Poll, *, is_trusted: bool) -> None:
+        """With `is_trusted`, the token is probably valid, so its refusal is not urgent."""
+        self._polls[poll] = None
+        is_long = poll.deadline - time.monotonic() >= _MIN_LAZY_WAIT_SECONDS
+        will_wait = is_long and 0 < self._status.open_round <= poll.after + 1
+        self._queue_check(poll, is_lazy=is_trusted and will_wait)
 
-    def start_poll(self, call: SiteCall, query: messages.GetBlend) -> None:
-        """Answer with the blend of the site's latest closed round, once that is above `after`."""
-        poll = _Poll(self, call, query, self._poll_limit_seconds)
-        call.on_end = poll.end
+    def end_poll(self, poll: Poll) -> None:
+        """Also call this when the client disconnects."""
+        poll.is_pending = False
+        self._polls.pop(poll, None)
+        self._waiting.pop(poll, None)
+        if poll.timer_tick is not None:
+            self._timers.remove_item(poll, poll.timer_tick)
+            poll.timer_tick = None
 
-        def check_first(state: ClusterState) -> None:
-            poll.arrival_round = self._find_first_pending_round(state)
-            self._check_poll(poll, is_synchronized=True)
+    def fail_poll(self, poll: Poll, error: ProblemError) -> None:
+        if poll.is_pending:
+            self.end_poll(poll)
+            poll.send_error(error)
 
-        follower = self._follower
-        latest_round = follower.state.latest_rounds.get(call.site_id, 0)
-        will_wait = latest_round <= poll.after and query.wait_seconds >= 1
-        self._waits.run_after(follower.synchronize_blends, (will_wait,), call, check_first)
+    def fail_all_polls(self, reason: str) -> None:
+        for poll in list(self._polls):
+            self.fail_poll(poll, UnavailableError(reason))
 
-    async def release_polls(self) -> None:
-        """Wait for a close or a loss of the commit log, and check the waiting polls."""
-        follower = self._follower
-        if follower.failure is not None or follower.state.round == self._released_round:
-            await follower.round_signal.wait(_IDLE_SECONDS)
-        if follower.failure is None:
-            if follower.state.round == self._released_round:
-                return
-            self._released_round = follower.state.round
-            self._abandoned.discard_blends()
-        max_count = None if follower.failure is None else _MAX_REFUSALS_PER_STEP
-        for index, poll in enumerate(list(itertools.islice(self._waiting, max_count)), 1):
-            if poll in self._waiting:
-                poll.call.run_step(self._check_poll, poll)
-            if index % MAX_STEPS_PER_ITERATION == 0:
-                await asyncio.sleep(0)
+    def send_lazy_checks(self) -> None:
+        """Call this several times a second."""
+        polls, self._lazy_checks = self._lazy_checks, []
+        self._send_checks(polls, is_lazy=True)
 
-    def refuse_waiting_polls(self, fraction: float, reason: str) -> None:
-        """Send that `fraction` of the waiting sites to other nodes."""
-        for poll in list(itertools.islice(self._waiting, math.ceil(fraction * len(self._waiting)))):
-            poll.call.fail(UnavailableError(reason))
+    def handle_message(self, message: messages.StateMessage) -> None:
+        match message:
+            case messages.PollChecks():
+                self._apply_checks(message)
+            case messages.DeliveryStatus():
+                self._apply_status(message)
+            case messages.FoundBlend(request=request):
+                for poll in self._lookups.pop((request.round, request.site_id)):
+                    if message.failure is not None:
+                        self._handle_failure(poll, message.failure)
+                    else:
+                        poll.blend = message.outcome
+                        self._answer_poll(poll, message.outcome)
+            case FailRequests() if board := self._boards.get(message.round):
+                for row in board.reader.find_rows(message.site_ids).tolist():
+                    for poll in board.polls.pop(row, ()):
+                        self._handle_failure(poll, message.failure)
+            case messages.RefusePolls():
+                count = min(math.ceil(message.fraction * len(self._waiting)), message.max_count)
+                polls = (poll for poll in self._waiting if not poll.round)
+                for poll in list(itertools.islice(polls, count)):
+                    self.fail_poll(poll, UnavailableError(message.reason))
 
-    def queue_outcome(self, poll: _Poll) -> None:
-        self._steps.defer_step(poll.call, self._send_outcome, poll)
+    def _queue_check(self, poll: Poll, *, is_lazy: bool = False) -> None:
+        if poll.is_pending:
+            self._waiting.pop(poll, None)
+            poll.is_checking = True
+            if not (is_lazy or self._urgent_checks):
+                self._loop.call_soon(self._send_urgent_checks)
+            (self._lazy_checks if is_lazy else self._urgent_checks).append(poll)
 
-    def end_poll(self, poll: _Poll) -> None:
-        self._stop_waiting(poll)
-        if poll.future is not None and poll.is_fetch:
-            self._abandoned.keep_blend((poll.round, poll.call.site_id), poll.future)
-        elif poll.future is not None:
-            poll.future.cancel()
+    def _send_urgent_checks(self) -> None:
+        polls, self._urgent_checks = self._urgent_checks, []
+        self._send_checks(polls, is_lazy=False)
 
-    def _find_first_pending_round(self, state: ClusterState) -> int:
-        """Return the newest closed round while this node computes it, or else the open round."""
-        number = state.round - 1
-        if (closed := state.closed_rounds.get(number)) and self._source.is_computing(number):
-            overdue_seconds = max(closed.closed_at - closed.closes_at, 0.0)
-            age_seconds = self._clock.get_seconds_since_close(number) - overdue_seconds
-            # A restarted node computes a round again whose blends may have been ready in time.
-            if age_seconds <= time.monotonic() - self._start_time:
-                return number
-        return state.round
+    def _send_checks(self, polls: list[Poll], *, is_lazy: bool) -> None:
+        for start in range(0, len(polls), _BATCH_SIZE):
+            batch = self._batches[batch_id := next(self._batch_ids)] = polls[start:][:_BATCH_SIZE]
+            items = [(p.authorization, p.site_id, p.checked is _UNCHECKED) for p in batch]
+            self._send_message(messages.CheckPolls(batch_id, is_lazy, items))
 
-    def _check_poll(
-        self, poll: _Poll, lost_error: ProblemError | None = None, *, is_synchronized: bool = False
-    ) -> None:
-        if not is_synchronized:
-            self._follower.require_quorum()
-        state, site_id = self._follower.state, poll.call.site_id
-        latest_round = state.latest_rounds.get(site_id, 0)
+    def _apply_checks(self, checks: messages.PollChecks) -> None:
+        due_polls = []
+        for poll, result in zip(self._batches.pop(checks.batch_id), checks.results, strict=True):
+            if not poll.is_pending:
+                continue
+            if isinstance(result, Failure):
+                self.end_poll(poll)
+                poll.send_refusal(result)
+                continue
+            poll.accept_token()
+            poll.is_checking, poll.checked = False, checks.state
+            poll.pending_round = poll.pending_round or checks.state.pending_round
+            try:
+                self._choose_round(poll, result, checks.log_failure)
+            except ProblemError as error:
+                self.fail_poll(poll, error)
+            if poll.is_pending and poll.round:
+                due_polls.append(poll)
+        self._request_blends(due_polls)
+
+    def _choose_round(self, poll: Poll, site: messages.SiteRounds, log_failure: str | None) -> None:
+        """Set `poll.round`, let the poll wait for a close, or answer it. Raises `ProblemError`."""
+        latest_round, is_over = site.latest_round, poll.deadline <= time.monotonic()
+        loss = poll.loss[1] if poll.loss and poll.loss[0] == latest_round else None
         is_newer = latest_round > poll.after
-        remaining_seconds = poll.deadline - time.monotonic()
-        is_expired = latest_round < state.oldest_upload_round or latest_round == poll.lost_round
-        if is_newer and not is_expired:
-            self._request_blend(poll, latest_round)
+        if poll.blend is not None and is_newer:
+            self._send_blend(poll, poll.blend)
+        elif is_newer and not loss and latest_round >= poll.checked.oldest_upload_round:
+            self._set_round(poll, latest_round)
         # An expired blend is not reported while the site waits for that of the open round.
-        elif is_newer and (
-            remaining_seconds <= 0 or not state.open_round.get_site_receipts(site_id)
-        ):
-            raise lost_error or create_blend_expired_error(latest_round)
-        elif remaining_seconds <= 0:
-            self._send_reply(poll.call, None)
+        elif is_newer and (is_over or not site.has_open_receipt):
+            raise loss.create_error() if loss else create_blend_expired_error(latest_round)
+        elif is_over:
+            self._send_blend(poll, None)
         # Only a restore or a deletion leaves a site that has held a blend without a closed round.
         elif (
-            not latest_round
-            and 0 < poll.receipt_round < max(state.first_valid_round, state.first_restored_round)
-            and not state.open_round.get_site_receipts(site_id)
+            not (latest_round or site.has_open_receipt)
+            and 0 < poll.receipt_round < poll.checked.first_kept_round
         ):
             raise ProblemError(
                 ErrorCode.BLEND_EXPIRED,
                 f"the site has no upload after round {poll.after}; the cluster may have been "
                 "restored, so upload again",
             )
+        elif log_failure is not None:
+            raise UnavailableError(log_failure)
         else:
-            self._follower.require_quorum()
-            self._waiting[poll] = None
+            poll.round, self._waiting[poll] = 0, None
+            # A poll that passed over an expired blend must be checked again at its deadline.
+            if is_newer and not loss:
+                poll.loss = (
+                    latest_round,
+                    Failure.from_error(create_blend_expired_error(latest_round)),
+                )
             self._start_timer(poll, poll.deadline)
 
-    def _start_timer(self, poll: _Poll, deadline: float) -> None:
-        """A running timer stays, and `_expire_poll` extends it if needed."""
-        if poll.timer_tick is None:
-            poll.timer_tick = self._timers.add_item(poll, deadline)
-
-    def _expire_poll(self, poll: _Poll) -> None:
-        poll.timer_tick, poll.deadline = None, 0.0
-        self._steps.submit_step(poll.call, self._check_expired_poll, poll)
-
-    def _check_expired_poll(self, poll: _Poll) -> None:
+    def _set_round(self, poll: Poll, round_number: int) -> None:
         if not poll.round:
-            self._check_poll(poll)
-        elif time.monotonic() < poll.compute_deadline:
-            self._start_timer(poll, poll.compute_deadline)
-        else:
-            poll.call.fail(UnavailableError(f"the blend of round {poll.round} is not ready yet"))
-
-    def _request_blend(self, poll: _Poll, round_number: int) -> None:
-        self._waiting.pop(poll, None)
+            poll.compute_deadline = time.monotonic() + _COMPUTE_TIMEOUT_SECONDS
         poll.round = round_number
-        poll.compute_deadline = time.monotonic() + _COMPUTE_TIMEOUT_SECONDS
-        key = round_number, poll.call.site_id
-        # The blend of a fetch must outlive its poll.
-        if poll.is_fetch or not self._source.try_add_waiter(*key, poll):
-            poll.future = self._abandoned.take_blend(key) or self._source.request_blend(*key)
-            if poll.future.done():
-                poll.copy_outcome(poll.future)
+
+    def _request_blends(self, polls: list[Poll]) -> None:
+        """Each of `polls` has its `round`."""
+        groups = collections.defaultdict(list)
+        for poll in polls:
+            groups[poll.round].append(poll)
+        for number, group in groups.items():
+            if board := self._boards.get(number):
+                group = self._await_board(board, group, is_immediate=True)
+            for poll in group:
+                if number > self._status.started_round:
+                    self._waiting[poll] = None
+                elif (key := (number, poll.site_id)) in self._lookups:
+                    self._lookups[key].append(poll)
+                else:
+                    self._lookups[key] = [poll]
+                    self._send_message(FindBlend(*key))
+        for poll in polls:
+            if poll.is_pending:
+                self._start_timer(poll, max(poll.deadline, poll.compute_deadline))
+
+    def _await_board(
+        self, board: _OpenBoard, polls: list[Poll], *, is_immediate: bool = False
+    ) -> list[Poll]:
+        """Return the polls whose sites took no part in the round."""
+        reader, absent_polls, requested_ids = board.reader, [], []
+        number, rows = reader.status.round, reader.find_rows([poll.site_id for poll in polls])
+        is_published = rows >= 0
+        is_published[is_published] = reader.mark_published(rows[is_published])
+        board.is_awaited[rows[rows >= 0]] = True
+        for poll, row, is_ready in zip(polls, rows.tolist(), is_published.tolist(), strict=True):
+            if row < 0:
+                absent_polls.append(poll)
+                continue
+            self._set_round(poll, number)
+            if is_ready and is_immediate:
+                self._answer_poll(poll, reader.read_blend(row))
+            elif is_ready:
+                self._queue_ready([poll], reader, row)
             else:
-                poll.future.add_done_callback(poll.copy_outcome)
-        if poll.outcome is None:
-            if poll.is_fetch and self._abandoned.has_backlog:
-                raise create_fetch_error()
-            self._start_timer(poll, max(poll.deadline, poll.compute_deadline))
+                # A site whose requests keep timing out leaves no trail of ended polls.
+                board.polls[row] = [*(p for p in board.polls.get(row, ()) if p.is_pending), poll]
+                requested_ids.append(poll.site_id)
+        if requested_ids:
+            self._send_message(RequestBlends(number, requested_ids))
+        return absent_polls
 
-    def _send_outcome(self, poll: _Poll) -> None:
-        outcome, poll.outcome, poll.future = poll.outcome, None, None
-        if isinstance(outcome, Blend):
-            self._send_blend(poll, outcome)
-        elif isinstance(outcome, ProblemError) and outcome.code is ErrorCode.BLEND_EXPIRED:
-            self._stop_waiting(poll)
-            poll.lost_round, poll.round = poll.round, 0
-            self._check_poll(poll, outcome)
-        elif isinstance(outcome, Exception):
-            poll.call.fail(outcome)
+    def _apply_status(self, status: messages.DeliveryStatus) -> None:
+        previous, self._status = self._status, status
+        if status.nodes != previous.nodes:
+            self._owners.set_nodes(status.nodes)
+        if status.open_round != previous.open_round:
+            polls, self._lazy_checks = self._lazy_checks, []
+            self._send_checks(polls, is_lazy=False)
+        old_boards, self._boards = self._boards, {}
+        for board_status in status.boards:
+            board = old_boards.get(board_status.round)
+            if board is not None and board.reader.status.inode == board_status.inode:
+                self._boards[board_status.round] = old_boards.pop(board_status.round)
+                rows = board.reader.advance(board_status)
+                for row in rows[board.is_awaited[rows]].tolist():
+                    self._queue_ready(board.polls.pop(row, ()), board.reader, row)
+            else:
+                try:
+                    self._boards[board_status.round] = _OpenBoard(BoardReader(board_status))
+                except OSError as error:
+                    # Polls then ask the compute process one by one.
+                    logger.info("cannot open the blends of round %d: %s", board_status.round, error)
+        for board in old_boards.values():
+            for poll in itertools.chain.from_iterable(board.polls.values()):
+                self._queue_check(poll)
+        if status.started_round != previous.started_round:
+            self._release_polls(status.started_round)
 
-    def _send_blend(self, poll: _Poll, blend: Blend) -> None:
-        self._send_reply(poll.call, blend)
-        self._metrics.blends_served.inc()
-        if blend.round >= poll.arrival_round and blend.round in self._follower.state.closed_rounds:
-            if self._close_time[0] != blend.round:
-                seconds = self._clock.get_seconds_since_close(blend.round)
-                self._close_time = blend.round, time.monotonic() - seconds
-            latency_seconds = time.monotonic() - self._close_time[1]
-            self._metrics.observe_close_to_blend(blend.round, latency_seconds)
+    def _release_polls(self, round_number: int) -> None:
+        """Move on the waiting polls for which `round_number` or an earlier round has closed."""
+        polls = [p for p in self._waiting if (p.round or p.checked.open_round) <= round_number]
+        polls = [poll for poll in polls if poll.after < round_number]
+        for poll in polls:
+            del self._waiting[poll]
+        if board := self._boards.get(round_number):
+            polls = self._await_board(board, polls)
+        for poll in polls:
+            self._queue_check(poll, is_lazy=board is not None and not poll.round)
 
-    def _send_reply(self, call: SiteCall, blend: Blend | None) -> None:
+    def _queue_ready(self, polls: Iterable[Poll], reader: BoardReader, row: int) -> None:
+        for poll in polls:
+            if not self._ready:
+                self._loop.call_soon(self._send_ready_blends)
+            self._ready.append((poll, reader, row))
+
+    def _send_ready_blends(self) -> None:
+        if len(self._ready) > _BATCH_SIZE:
+            self._loop.call_soon(self._send_ready_blends)
+        for _ in range(min(len(self._ready), _BATCH_SIZE)):
+            poll, reader, row = self._ready.popleft()
+            if poll.is_pending:
+                self._answer_poll(poll, reader.read_blend(row))
+        if self._counts.has_backlog and not self._counts.sent_count:
+            self._send_counts()
+
+    def _handle_failure(self, poll: Poll, failure: Failure) -> None:
+        if failure.code is ErrorCode.BLEND_EXPIRED:
+            poll.loss = poll.round, failure
+            self._queue_check(poll)
+        else:
+            self.fail_poll(poll, failure.create_error())
+
+    def _answer_poll(self, poll: Poll, blend: Blend | None) -> None:
         # The token may have been revoked during the wait.
-        assert call.credential is not None
-        self._authenticator.require_current(call.credential)
-        call.send_reply(messages.BlendReply(blend, self._owners.format_owners(call.site_id)))
+        if poll.checked.registry_version != self._status.registry_version:
+            poll.blend = blend
+            self._queue_check(poll)
+        elif poll.is_pending:
+            self._send_blend(poll, blend)
 
-    def _stop_waiting(self, poll: _Poll) -> None:
-        self._waiting.pop(poll, None)
+    def _send_blend(self, poll: Poll, blend: Blend | None) -> None:
+        self.end_poll(poll)
+        if blend is not None:
+            counts = self._counts
+            if not counts.sent_count:
+                self._loop.call_soon(self._send_counts)
+            counts.sent_count += 1
+            if blend.round >= poll.pending_round:
+                counts.awaited_counts[blend.round] = counts.awaited_counts.get(blend.round, 0) + 1
+        poll.send_blend(blend, self._owners.format_owners(poll.site_id))
+
+    def _send_counts(self) -> None:
+        counts, has_backlog = self._counts, bool(self._ready)
+        counts.has_backlog, self._counts = has_backlog, messages.CountBlends(0, {}, has_backlog)
+        self._send_message(counts)
+
+    def _start_timer(self, poll: Poll, deadline: float) -> None:
         if poll.timer_tick is not None:
             self._timers.remove_item(poll, poll.timer_tick)
-            poll.timer_tick = None
+        poll.timer_tick = self._timers.add_item(poll, deadline)
+
+    def _expire_poll(self, poll: Poll) -> None:
+        poll.timer_tick, poll.deadline = None, 0.0
+        if poll.is_checking or not poll.is_pending:
+            return
+        if poll.round and time.monotonic() < poll.compute_deadline:
+            self._start_timer(poll, poll.compute_deadline)
+        elif poll.round:
+            detail = f"the blend of round {poll.round} is not ready yet"
+            self.fail_poll(poll, UnavailableError(detail))
+        elif poll.checked.open_round == self._status.open_round and poll.loss is None:
+            self._answer_poll(poll, None)
+        else:
+            self._queue_check(poll)

@@ -5,10 +5,12 @@ from protoblend.control.archive.reader import RecordReader
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.protocol.admin import SiteExplanation
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.explanations import ClassExplanation
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.uploads import decode_canonical
 from protoblend.reporting.inventory import summarize_site
-from protoblend.rounds.results import RoundResults
+from protoblend.rounds.compute_client import ComputeClient
+from protoblend.rounds.messages import ExplainBlend
 
 
 class SiteExplainer:
@@ -17,12 +19,12 @@ class SiteExplainer:
         follower: LogFollower,
         archive: ReceiptArchive,
         reader: RecordReader,
-        results: RoundResults,
+        compute: ComputeClient,
     ) -> None:
         self._follower = follower
         self._archive = archive
         self._reader = reader
-        self._results = results
+        self._compute = compute
 
     async def explain_site(
         self, site_id: str, after_round: int, peer_offset: int
@@ -49,8 +51,8 @@ class SiteExplainer:
             upload = decode_canonical((await self._reader.read_uploads([key]))[key[1]])
             explanation.space, explanation.tags = upload.space, upload.tags
             explanation.sample_counts = dict(zip(upload.classes, upload.sample_counts, strict=True))
-            explanation.classes = await self._results.explain_blend(
-                latest_round, site_id, peer_offset
+            explanation.classes = await self._compute.call(
+                ExplainBlend(latest_round, site_id, peer_offset), list[ClassExplanation]
             )
         return explanation
 

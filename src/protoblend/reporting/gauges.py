@@ -3,7 +3,6 @@
 A gauge that the node cannot know is left out, so that a stale value never hides or raises an alert.
 """
 
-import asyncio
 import contextlib
 from collections.abc import Iterator
 
@@ -20,7 +19,7 @@ from protoblend.protocol.admin import BACKUP_ACTION
 from protoblend.replication.replica import Replica
 from protoblend.reporting.status import StatusReader
 from protoblend.rounds.clock import RoundClock
-from protoblend.rounds.scheduler import Scheduler
+from protoblend.rounds.compute_client import ComputeClient
 
 _Gauge = tuple[str, str, float]
 
@@ -33,14 +32,14 @@ class NodeCollector(Collector):
         role: Role,
         replica: Replica,
         repairer: Repairer,
-        is_kernel_verified: asyncio.Event,
+        compute: ComputeClient,
     ) -> None:
         self._bundle = bundle
         self._status = status
         self._role = role
         self._replica = replica
         self._repairer = repairer
-        self._is_kernel_verified = is_kernel_verified
+        self._compute = compute
 
     def collect(self) -> Iterator[Metric]:
         yield from map(_create_gauge, self._list_gauges())
@@ -62,7 +61,7 @@ class NodeCollector(Collector):
             (
                 "kernel_verified",
                 "1 once the kernel has reproduced its golden digest.",
-                self._is_kernel_verified.is_set(),
+                self._compute.status.is_kernel_verified,
             ),
             ("etcd_leader", "1 if this node's etcd member leads.", self._role.is_etcd_leader()),
             ("aggregators", "Voting nodes.", len(aggregator_names)),
@@ -113,11 +112,11 @@ class RoundCollector(Collector):
         self,
         follower: LogFollower,
         clock: RoundClock,
-        scheduler: Scheduler,
+        compute: ComputeClient,
     ) -> None:
         self._follower = follower
         self._clock = clock
-        self._scheduler = scheduler
+        self._compute = compute
 
     def collect(self) -> Iterator[Metric]:
         if self._follower.failure is None:
@@ -126,7 +125,7 @@ class RoundCollector(Collector):
     def _list_gauges(self, state: ClusterState) -> list[_Gauge]:
         receipts, closed_round = state.open_round, state.newest_closed_round
         pending_seconds = 0.0
-        if closed_round is not None and self._scheduler.computed_round < closed_round:
+        if closed_round is not None and self._compute.computed_round < closed_round:
             pending_seconds = self._clock.get_seconds_since_close(closed_round)
         backups = (entry for entry in reversed(state.audit_log) if entry.action == BACKUP_ACTION)
         return [
@@ -146,7 +145,7 @@ class RoundCollector(Collector):
             (
                 "computed_round",
                 "The newest round whose shards this node has computed.",
-                self._scheduler.computed_round,
+                self._compute.computed_round,
             ),
             (
                 "blends_pending_seconds",

@@ -12,7 +12,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.outcomes import DAY_SECONDS
 from protoblend.protocol.errors import ProblemError
@@ -37,6 +36,7 @@ from protoblend.reporting.summaries import (
 )
 from protoblend.rounds.index import ReceiptIndex, Rows
 from protoblend.rounds.results import RoundResults
+from protoblend.rounds.state_copy import StateCopy
 from protoblend.runtime.tasks import iterate_batches
 
 _SITES_PER_BATCH = 4096
@@ -65,12 +65,12 @@ class _Changes(NamedTuple):
 class TableLoader:
     def __init__(
         self,
-        follower: LogFollower,
+        copy: StateCopy,
         results: RoundResults,
         summarizer: Summarizer,
         file: CacheFile[AbsentSites],
     ) -> None:
-        self._follower = follower
+        self._copy = copy
         self._results = results
         self._summarizer = summarizer
         self._file = file
@@ -87,7 +87,7 @@ class TableLoader:
     async def load_table(self, round_number: int) -> SiteTable:
         """`round_number` is a closed round, or 0 before the first. Raises `ProblemError`."""
         async with self._lock:
-            state, table = self._follower.state, self._table
+            state, table = self._copy.state, self._table
             version = state.registry_version
             is_current = version == self._registry_version
             if table and is_current and table.round == round_number:
@@ -102,8 +102,8 @@ class TableLoader:
                 round_number, index, changes.is_changed
             )
             absent_parts = await self._summarize_absent_sites(sites, changes.outdated_rows)
-            first_recent_round = find_first_recent_round(self._follower.state, round_number)
-            unreliable_sites = self._follower.state.outcomes.get_shortlists().unreliable_sites
+            first_recent_round = find_first_recent_round(self._copy.state, round_number)
+            unreliable_sites = self._copy.state.outcomes.get_shortlists().unreliable_sites
 
             def build_table() -> SiteTable:
                 builder = changes.builder
@@ -113,7 +113,7 @@ class TableLoader:
                     round_number,
                     first_recent_round,
                     changes.is_participating,
-                    self._follower.state.cohorts,
+                    self._copy.state.cohorts,
                     unreliable_sites,
                 )
 
@@ -133,7 +133,7 @@ class TableLoader:
         `load_table` does not suffice, because a node may never write the file again.
         """
         async with self._lock:
-            state, content = self._follower.state, None
+            state, content = self._copy.state, None
             version = state.registry_version, state.round
             if self._file_content.site_ids and version != self._pruned_version:
                 is_deleted: list[bool] = []
@@ -151,7 +151,7 @@ class TableLoader:
         await asyncio.wrap_future(write)
 
     async def _load_enrollment(self) -> Enrollment:
-        state = self._follower.state
+        state = self._copy.state
         sites = await read_enrollment(state)
         return await self._restored_rounds.add_latest_rounds(state, sites)
 
@@ -186,7 +186,7 @@ class TableLoader:
         return _Changes(builder, sources, is_participating, table_rows, is_changed, outdated_rows)
 
     async def _summarize_absent_sites(self, sites: Enrollment, rows: Rows) -> list[Summaries]:
-        state, parts, is_missing = self._follower.state, [], np.ones(len(sites.site_ids), bool)
+        state, parts, is_missing = self._copy.state, [], np.ones(len(sites.site_ids), bool)
         async for uploads in self._iterate_latest_uploads(sites, rows):
             upload_rows = match_rows(sites.site_ids, np.array(list(uploads), np.bytes_))
             parts.append(summarize_uploads(upload_rows, uploads.values()))
@@ -210,7 +210,7 @@ class TableLoader:
     async def _iterate_latest_uploads(
         self, sites: Enrollment, rows: Rows
     ) -> AsyncIterator[dict[str, Upload]]:
-        state, site_ids = self._follower.state, list[str]()
+        state, site_ids = self._copy.state, list[str]()
         restored_ids: dict[int, list[str]] = defaultdict(list)
         async for batch in iterate_batches(rows, _SITES_PER_BATCH):
             for row in batch:

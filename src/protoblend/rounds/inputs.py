@@ -23,13 +23,13 @@ from protoblend.aggregation import (
 )
 from protoblend.control.archive.manifests import ReceiptArchive
 from protoblend.control.archive.reader import LostRecordsError
-from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.receipts import RoundReceipts
-from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.parameters import FIRST_REFERENCE_VERSION, REFERENCE_COUNT_PARAMETER
 from protoblend.protocol.rounds import Manifest, RoundRecord
 from protoblend.protocol.sketches import SPACE
 from protoblend.protocol.uploads import Upload
+from protoblend.rounds.errors import LostUploadError, create_blend_expired_error
 from protoblend.rounds.index import (
     ReceiptIndex,
     Rows,
@@ -38,6 +38,7 @@ from protoblend.rounds.index import (
     merge_indexes,
 )
 from protoblend.rounds.shards import OWNER_RANK, STANDBY_RANK, ShardRanks
+from protoblend.rounds.state_copy import StateCopy
 from protoblend.rounds.upload_cache import UploadCache
 from protoblend.runtime.tasks import release_gradually, spawn_task
 
@@ -52,22 +53,11 @@ _MAX_UPLOADS_PER_PREFETCH = 32768
 _MAX_SITE_COUNT_HELD_WHOLE = 16384
 # A replaced upload or an exclusion can add a reference.
 _REFERENCE_MARGIN = 1.2
-# Prefetches are a second apart, or use a tenth of a core, and become more frequent near the close.
+# Prefetches are a second apart, or use 1% of a core, and become more frequent near the close.
 _PREFETCH_INTERVAL_SECONDS = 1.0
 _MIN_PREFETCH_INTERVAL_SECONDS = 0.05
-_PREFETCH_DUTY_CYCLE = 0.1
+_PREFETCH_DUTY_CYCLE = 0.01
 _PREFETCH_FRACTION_UNTIL_CLOSE = 0.25
-
-
-class LostUploadError(ProblemError):
-    """Uses the error code `blend_expired`, after which clients skip the round."""
-
-    def __init__(self, round_number: int) -> None:
-        super().__init__(
-            ErrorCode.BLEND_EXPIRED,
-            f"the blend of round {round_number} is lost: no aggregator holds an intact copy of a "
-            "record that it needs",
-        )
 
 
 class RoundData(NamedTuple):
@@ -97,17 +87,15 @@ class _PartialIndex(NamedTuple):
 class RoundInputs:
     def __init__(
         self,
-        follower: LogFollower,
+        copy: StateCopy,
         archive: ReceiptArchive,
         cache: UploadCache,
         rank_shards: Callable[[], ShardRanks],
-        get_seconds_until_close: Callable[[], float],
     ) -> None:
-        self._follower = follower
+        self._copy = copy
         self._archive = archive
         self._cache = cache
         self._rank_shards = rank_shards
-        self._get_seconds_until_close = get_seconds_until_close
         # The open round, and the newest closed one until it is loaded.
         self._partial_indexes: dict[int, _PartialIndex] = {}
         self._newest_index: tuple[RoundRecord, ReceiptIndex] | None = None
@@ -115,17 +103,22 @@ class RoundInputs:
         # The round, the receipt count and the shards of the last complete prefetch.
         self._prefetched_version: object = None
         self._selection_seconds = 0.0
+        self._has_backlog = False
 
     async def prefetch_periodically(self) -> None:
         """Wait for an interval that shortens toward the close, and prefetch."""
         seconds = max(_PREFETCH_INTERVAL_SECONDS, self._selection_seconds / _PREFETCH_DUTY_CYCLE)
-        seconds = min(seconds, _PREFETCH_FRACTION_UNTIL_CLOSE * self._get_seconds_until_close())
+        seconds = min(
+            seconds, _PREFETCH_FRACTION_UNTIL_CLOSE * self._copy.get_seconds_until_close()
+        )
+        if self._has_backlog:
+            seconds = min(seconds, self._selection_seconds)
         await asyncio.sleep(max(seconds, _MIN_PREFETCH_INTERVAL_SECONDS))
         await self.prefetch_uploads()
 
     async def prefetch_uploads(self) -> None:
         """Load the open round's uploads that this node will probably need at its close."""
-        state, start_time = self._follower.state, time.monotonic()
+        state, start_time = self._copy.state, time.monotonic()
         source, shard_ranks = state.open_round, self._rank_shards()
         if self._prefetched_round != state.round:
             self._prefetched_round = state.round
@@ -138,13 +131,7 @@ class RoundInputs:
             return
         closed = state.closed_rounds.get(state.round - 1)
         progress = min(len(source.site_ids) / max(closed.site_count if closed else 0, 1), 1.0)
-        partial = await self._index_receipts(source)
-        self._partial_indexes = {
-            number: item
-            for number, item in (self._partial_indexes | {source.record.round: partial}).items()
-            if number >= state.round - 1
-        }
-        index = partial.receipts
+        index = await self._index_open_round()
 
         def select_rows() -> Rows:
             """Return references and own shards before standby shards."""
@@ -159,14 +146,17 @@ class RoundInputs:
         rows = all_rows[:_MAX_UPLOADS_PER_PREFETCH]
         async for uploads in self.iterate_uploads(index, rows, retain=True):
             index.attach_uploads(uploads)
-            if self._follower.state.open_round is not source:
+            if self._copy.state.open_round is not source:
                 return
-        if len(rows) == len(all_rows):
+        self._has_backlog = len(rows) < len(all_rows)
+        if not self._has_backlog:
             self._prefetched_version = version
 
     async def load_index(self, round_number: int) -> tuple[RoundRecord, ReceiptIndex]:
-        """`round_number` must be closed. Raises `ProblemError`."""
-        if round_number < self._follower.state.oldest_upload_round:
+        """Return a closed round, or the open one as if it closed now. Raises `ProblemError`."""
+        if round_number == (state := self._copy.state).round:
+            return state.create_closing_record(), await self._index_open_round()
+        if round_number < self._copy.state.oldest_upload_round:
             raise create_blend_expired_error(round_number)
         if self._newest_index is not None and self._newest_index[0].round == round_number:
             return self._newest_index
@@ -176,7 +166,7 @@ class RoundInputs:
             raise LostUploadError(round_number) from None
         index = (await self._index_receipts(source)).receipts
         self._partial_indexes.pop(round_number, None)
-        if round_number == self._follower.state.newest_closed_round:
+        if round_number == self._copy.state.newest_closed_round:
             if self._newest_index is not None and self._newest_index[1] is not index:
                 # The previous index may be the last holder of a whole round's uploads.
                 spawn_task(release_gradually(self._newest_index[1].list_prefetched_uploads()))
@@ -194,7 +184,7 @@ class RoundInputs:
                 select_references, record, SiteIds(index), index.sketches
             )
             rows, references = np.flatnonzero(mask), {}
-            is_newest = round_number == self._follower.state.newest_closed_round
+            is_newest = round_number >= self._copy.state.round - 1
             async for uploads in self.iterate_uploads(index, rows, retain=is_newest):
                 references.update(uploads)
             if len(references) == len(rows):
@@ -242,6 +232,16 @@ class RoundInputs:
             for load in loads:
                 load.cancel()
 
+    async def _index_open_round(self) -> ReceiptIndex:
+        state = self._copy.state
+        partial = await self._index_receipts(source := state.open_round)
+        self._partial_indexes = {
+            number: item
+            for number, item in (self._partial_indexes | {source.record.round: partial}).items()
+            if number >= state.round - 1
+        }
+        return partial.receipts
+
     async def _index_receipts(self, source: RoundReceipts | Manifest) -> _PartialIndex:
         """Index the receipts that exist at the time of the call."""
         parts, first_row, row_count = [], 0, source.upload_count
@@ -256,9 +256,3 @@ class RoundInputs:
             parts.append(convert_columns(source.get_effective_columns(start, stop), start))
             await asyncio.sleep(0)
         return _PartialIndex(source, row_count, await asyncio.to_thread(merge_indexes, parts))
-
-
-def create_blend_expired_error(round_number: int) -> ProblemError:
-    return ProblemError(
-        ErrorCode.BLEND_EXPIRED, f"the uploads and blends of round {round_number} have expired"
-    )

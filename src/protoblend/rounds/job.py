@@ -1,10 +1,13 @@
 """Computes one closed round's blends: those that sites wait for, and those of assigned shards."""
 
 import asyncio
+import contextlib
 import functools
+import itertools
 import logging
+import math
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
 from typing import Protocol
 
 import numpy as np
@@ -13,13 +16,14 @@ from protoblend.aggregation import BlendTile
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.uploads import Upload
-from protoblend.rounds.inputs import LostUploadError, RoundInputs
+from protoblend.rounds.board import Board, Entries
+from protoblend.rounds.errors import LostUploadError
+from protoblend.rounds.inputs import RoundInputs
 from protoblend.rounds.loaded import LoadedRound
 from protoblend.rounds.pool import ComputePool
 from protoblend.rounds.shards import NO_SHARDS, ShardMask
 from protoblend.rounds.tiles import TileQueue
 from protoblend.runtime.tasks import Signal, spawn_task
-from protoblend.serving.metrics import Metrics
 
 logger = logging.getLogger(__name__)
 
@@ -34,20 +38,24 @@ _IDLE_TIMEOUT_SECONDS = 60.0
 _PARTIAL_PLAN_INTERVAL_SECONDS = 10.0
 
 
-class BlendWaiter(Protocol):
-    """The part of `asyncio.Future` that a job uses. No method may call back into the job."""
+class JobListener(Protocol):
+    def record_progress(self) -> None:
+        """The job has a new board, new blends or a failure, is idle, or has ended."""
 
-    def cancelled(self) -> bool: ...
-
-    def set_result(self, blend: Blend, /) -> None: ...
-
-    def set_exception(self, error: BaseException, /) -> None: ...
+    def fail_requests(self, round_number: int, site_ids: list[str], error: ProblemError) -> None:
+        """The job no longer counts these sites as waiting."""
 
 
 class RoundJob:
-    def __init__(self, round_number: int, inputs: RoundInputs, pool: ComputePool, metrics: Metrics):
+    def __init__(
+        self, round_number: int, inputs: RoundInputs, pool: ComputePool, listener: JobListener
+    ) -> None:
         self.round = round_number
-        self.blends: dict[str, Blend] = {}
+        self.start_time = time.monotonic()
+        # None until the round's receipts are loaded. `is_started` is also true after a failure.
+        self.board: Board | None = None
+        self.is_started = False
+        self.computed_count = 0
         # None until the round is prepared, and again once the job has ended.
         self.loaded: LoadedRound | None = None
         self.load_seconds = self.prepare_seconds = self.plan_seconds = 0.0
@@ -55,11 +63,13 @@ class RoundJob:
         self.is_lost = False
         # Why the kernel failed, for each step that is being retried.
         self._kernel_failures: dict[object, str] = {}
-        self._loop = asyncio.get_running_loop()
         self._inputs = inputs
         self._pool = pool
-        self._metrics = metrics
-        self._waiters: dict[str, tuple[BlendWaiter, ...]] = {}
+        self._listener = listener
+        # The requested sites that have no blend yet, and the number of `keep_running` blocks.
+        self._awaited_ids: set[str] = set()
+        self._hold_count = 0
+        self._first_pass_time = math.inf
         self._queue = TileQueue()
         self._running_tile_count = 0
         self._assigned_shards = NO_SHARDS
@@ -71,6 +81,7 @@ class RoundJob:
         self._is_first_pass_over = asyncio.Event()
         self._is_retired = False
         self.task = spawn_task(self._run_job())
+        self.task.add_done_callback(self._release_round)
 
     @property
     def is_idle(self) -> bool:
@@ -88,24 +99,38 @@ class RoundJob:
     def get_kernel_failure(self) -> str | None:
         return next(iter(self._kernel_failures.values()), None)
 
-    def request_blend(self, site_id: str) -> asyncio.Future[Blend]:
-        """Like `add_waiter`, with a new future as the waiter."""
-        waiter: asyncio.Future[Blend] = self._loop.create_future()
-        self.add_waiter(site_id, waiter)
-        return waiter
+    def get_first_pass_seconds(self) -> float:
+        return min(self._first_pass_time, time.monotonic()) - self.start_time
 
-    def add_waiter(self, site_id: str, waiter: BlendWaiter) -> None:
-        """`site_id` must have taken part in the round, and the job must not be retired."""
-        if site_id in self.blends:
-            waiter.set_result(self.blends[site_id])
-        else:
-            others = self._take_waiters(site_id) if site_id in self._waiters else ()
-            self._waiters[site_id] = *others, waiter
+    def select_missing(self, site_ids: list[str]) -> list[str]:
+        """Return those of the round's `site_ids` that have no blend on the board."""
+        assert self.board is not None
+        is_published = self.board.mark_published(self.board.find_rows(site_ids))
+        return list(itertools.compress(site_ids, (~is_published).tolist()))
+
+    def request_blends(self, site_ids: list[str]) -> None:
+        """Compute the blends of these waiting sites first. They must be in the round."""
+        for site_id in self.select_missing(site_ids):
+            self._awaited_ids.add(site_id)
             self._queue.request_site(site_id)
-            if self._queue.has_awaited_tiles:
-                self._work_signal.notify()
-            else:
-                self._plan_signal.notify()
+        self._work_signal.notify()
+        self._plan_signal.notify()
+
+    def publish_blends(self, blends: list[Blend]) -> None:
+        """Add blends that another node has computed. Raises `OSError`."""
+        assert self.board is not None
+        self.board.publish_entries(self.board.write_blends(blends))
+        self._listener.record_progress()
+
+    @contextlib.contextmanager
+    def keep_running(self) -> Iterator[None]:
+        """Accept requests during the block, even if the job is retired meanwhile."""
+        self._hold_count += 1
+        try:
+            yield
+        finally:
+            self._hold_count -= 1
+            self._plan_signal.notify()
 
     async def wait_until_loaded(self) -> LoadedRound | None:
         """Return None if the first attempt to prepare the round fails, or the job has ended."""
@@ -118,22 +143,22 @@ class RoundJob:
 
     def assign_shards(self, shards: ShardMask) -> None:
         """Replace the shards whose sites are computed even if nobody waits for them."""
-        self._assigned_shards = shards
-        self._plan_signal.notify()
+        if shards is not self._assigned_shards:
+            self._assigned_shards = shards
+            self._plan_signal.notify()
 
     def retire(self) -> None:
         """Finish the sites that are waiting, then release the round's data."""
         self._is_retired = True
         self._is_first_pass_over.set()
         # A pool whose kernel failed its check never runs, and the job would hold its data for ever.
-        if self.loaded is None and not any(map(self._is_awaited, self._waiters)):
+        if self.loaded is None and not (self._awaited_ids or self._hold_count):
             self.task.cancel()
-            self._is_attempted.set()
         self._work_signal.notify()
         self._plan_signal.notify()
 
     async def _run_job(self) -> None:
-        await self._retry_step(self._prepare_round, self._waiters)
+        await self._retry_step(self._prepare_round, self._awaited_ids)
         if self.loaded is None:
             return
         # Each thread has a second tile queued, so that it does not wait for a busy event loop.
@@ -145,14 +170,23 @@ class RoundJob:
                 for _ in range(self._pool.thread_count)
             ),
         )
+
+    def _release_round(self, task: asyncio.Task[None]) -> None:
         self.loaded, self._queue = None, TileQueue()
+        self._is_attempted.set()
+        self._end_first_pass()
+
+    def _end_first_pass(self) -> None:
+        self._first_pass_time = min(self._first_pass_time, time.monotonic())
+        self._is_first_pass_over.set()
+        self._listener.record_progress()
 
     async def _retry_step(
         self, step: Callable[[], Awaitable[None]], site_ids: Collection[str]
     ) -> None:
         """Call `step` until it succeeds or the job is retired.
 
-        Each failure is passed to the waiters among `site_ids`, which can then ask another node.
+        Each failure is passed to the waiting sites among `site_ids`, which can ask another node.
         """
         delay_seconds, last_detail = _MIN_RETRY_SECONDS, None
         while True:
@@ -174,10 +208,11 @@ class RoundJob:
                 if detail != last_detail:
                     logger.exception("%s, and will be retried", detail)
             last_detail = detail
-            self._is_first_pass_over.set()
-            for site_id in list(site_ids if self._is_retired else earlier_ids):
-                for waiter in self._take_waiters(site_id):
-                    waiter.set_exception(ProblemError(code, detail))
+            self.is_started = True
+            self._end_first_pass()
+            self._fail_requests(
+                site_ids if self._is_retired else earlier_ids, ProblemError(code, detail)
+            )
             if self._is_retired:
                 return
             if self.is_lost:
@@ -192,6 +227,10 @@ class RoundJob:
         self.is_lost = False
         try:
             start_time = time.monotonic()
+            if self.board is None:
+                _, index = await self._inputs.load_index(self.round)
+                self.board, self.is_started = Board(self.round, index.site_ids), True
+                self._listener.record_progress()
             data = await self._inputs.load_round(self.round)
             self.load_seconds = time.monotonic() - start_time
             self.loaded = await LoadedRound.prepare(data, self._inputs, self._pool)
@@ -205,7 +244,7 @@ class RoundJob:
     async def _plan_tiles(self, loaded: LoadedRound) -> None:
         """Other nodes' sites accumulate while tiles are awaited, which makes their tiles fuller."""
         queue = self._queue
-        while not self._is_retired or queue.unplanned_site_ids:
+        while not self._is_retired or queue.unplanned_site_ids or self._hold_count:
             if self._planned_shards is not self._assigned_shards and not self._is_retired:
                 step = functools.partial(self._plan_assigned_sites, loaded)
                 await self._retry_step(step, queue.unplanned_site_ids)
@@ -240,13 +279,12 @@ class RoundJob:
         self._work_signal.notify()
 
     async def _plan_requested_sites(self, loaded: LoadedRound) -> None:
-        awaited_site_ids = set(filter(self._is_awaited, self._queue.unplanned_site_ids))
-        self._queue.unplanned_site_ids.intersection_update(awaited_site_ids)
+        self._queue.unplanned_site_ids.intersection_update(self._awaited_ids)
+        awaited_site_ids = self._queue.unplanned_site_ids.copy()
         uploads = await loaded.load_uploads(awaited_site_ids)
-        for site_id in awaited_site_ids - uploads.keys():
-            self._queue.unplanned_site_ids.remove(site_id)
-            for waiter in self._take_waiters(site_id):
-                waiter.set_exception(LostUploadError(self.round))
+        lost_ids = awaited_site_ids - uploads.keys()
+        self._queue.unplanned_site_ids.difference_update(lost_ids)
+        self._fail_requests(lost_ids, LostUploadError(self.round))
         if uploads:
             self._queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=True)
             self._work_signal.notify()
@@ -264,19 +302,22 @@ class RoundJob:
                 return
             else:
                 if self.is_idle:
-                    self._is_first_pass_over.set()
+                    self._end_first_pass()
                 await self._work_signal.wait(_IDLE_TIMEOUT_SECONDS)
 
     async def _compute_tile(self, tile: BlendTile) -> None:
-        for blend in await self._pool.run(tile.compute_blends):
-            self.blends[blend.site_id] = blend
-            for waiter in self._waiters.pop(blend.site_id, ()):
-                if not waiter.cancelled():
-                    waiter.set_result(blend)
-        self._metrics.blends_computed.inc(len(tile.site_ids))
+        board = self.board
+        assert board is not None
+        board.publish_entries(await self._pool.run(_write_tile, board, tile))
+        self._awaited_ids.difference_update(tile.site_ids)
+        self.computed_count += len(tile.site_ids)
+        self._listener.record_progress()
 
-    def _take_waiters(self, site_id: str) -> list[BlendWaiter]:
-        return [waiter for waiter in self._waiters.pop(site_id, ()) if not waiter.cancelled()]
+    def _fail_requests(self, site_ids: Iterable[str], error: ProblemError) -> None:
+        if failed_ids := self._awaited_ids.intersection(site_ids):
+            self._awaited_ids.difference_update(failed_ids)
+            self._listener.fail_requests(self.round, list(failed_ids), error)
 
-    def _is_awaited(self, site_id: str) -> bool:
-        return not all(waiter.cancelled() for waiter in self._waiters.get(site_id, ()))
+
+def _write_tile(board: Board, tile: BlendTile) -> Entries:
+    return board.write_blends(tile.compute_blends())

@@ -12,12 +12,9 @@ from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.explanations import ClassExplanation
 from protoblend.protocol.sketches import SPACE, compute_sketch
 from protoblend.protocol.uploads import Upload
+from protoblend.rounds.errors import LostUploadError
 from protoblend.rounds.index import ReceiptIndex
-from protoblend.rounds.inputs import (
-    LostUploadError,
-    RoundData,
-    RoundInputs,
-)
+from protoblend.rounds.inputs import RoundData, RoundInputs
 from protoblend.rounds.pool import ComputePool
 
 

@@ -1,28 +1,34 @@
 """Which serving nodes own a site's shard, by this node's heartbeats."""
 
-from collections.abc import Callable
+from collections.abc import Sequence
 
-from protoblend.control.membership.heartbeats import FailureDetector, Heartbeat
+import msgspec
+
+from protoblend.protocol.admin import NodeAddress
 from protoblend.rounds.shards import ShardRanks, get_shard_map
 
 
-class Owners:
-    """A snapshot, renewed by `refresh`, so that a lookup costs one hash."""
+class NodeProgress(msgspec.Struct, frozen=True):
+    """The fields of a live node's `Heartbeat` that decide its shards."""
 
-    def __init__(
-        self, heartbeats: FailureDetector, create_heartbeat: Callable[[], Heartbeat]
-    ) -> None:
-        self.serving_nodes: dict[str, Heartbeat] = {}
+    address: NodeAddress
+    ready: bool
+    is_serving: bool
+    computed_round: int
+
+
+class Owners:
+    """A snapshot, so that a lookup costs one hash."""
+
+    def __init__(self) -> None:
+        self.serving_nodes: dict[str, NodeProgress] = {}
         # Also those that do not serve, as while they start.
-        self.live_nodes: dict[str, Heartbeat] = {}
-        self._heartbeats = heartbeats
-        self._create_heartbeat = create_heartbeat
+        self.live_nodes: dict[str, NodeProgress] = {}
         self._shard_map = get_shard_map(frozenset())
-        # The results of `format_owners` since the last refresh, by the owners' names.
+        # The results of `format_owners` since the last change, by the owners' names.
         self._headers: dict[tuple[str, ...], str] = {}
 
-    def refresh(self) -> None:
-        nodes = [self._create_heartbeat(), *self._heartbeats.get_live_heartbeats().values()]
+    def set_nodes(self, nodes: Sequence[NodeProgress]) -> None:
         self.live_nodes = {node.address.name: node for node in nodes}
         self.serving_nodes = {
             node.address.name: node for node in nodes if node.ready or node.is_serving
@@ -30,9 +36,12 @@ class Owners:
         self._shard_map = get_shard_map(frozenset(self.serving_nodes))
         self._headers = {}
 
-    def get_owners(self, site_id: str) -> list[Heartbeat]:
+    def get_owners(self, site_id: str) -> list[NodeProgress]:
         """Return the owner and then the standby, as far as nodes are ready."""
         return [self.serving_nodes[name] for name in self._shard_map.get_owners(site_id)]
+
+    def get_owner_name(self, site_id: str) -> str | None:
+        return next(iter(self._shard_map.get_owners(site_id)), None)
 
     def format_owners(self, site_id: str) -> str:
         """Return the distinct URLs of `get_owners`, as the value of the owners header."""

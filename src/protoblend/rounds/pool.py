@@ -1,19 +1,56 @@
-"""Threads for the kernel, at a lower CPU priority than the event loop and etcd."""
+"""Threads for the kernel, at a lower CPU priority than the event loops and etcd."""
 
 import asyncio
 import contextlib
+import logging
 import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
+from protoblend.aggregation import verify_version_once
+from protoblend.control.state.commands import NEWEST_VERSIONS
 from protoblend.protocol.errors import UnavailableError
+from protoblend.rounds.messages import ComputeStatus
+
+logger = logging.getLogger(__name__)
 
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 _MAX_NICENESS = 19
 _FAILURE_POLL_SECONDS = 0.5
+_MAX_KERNEL_RETRY_SECONDS = 300
+
+
+class KernelCheck:
+    """Until its kernel passes this check, a node stores and votes, but never computes."""
+
+    def __init__(self) -> None:
+        self.is_verified = asyncio.Event()
+        self.unready_reason: str | None = ComputeStatus().unready_reason
+        self._has_failed = False
+
+    def get_failure(self) -> str | None:
+        """Return why the last check failed, or None if it passed or the first is running."""
+        return self.unready_reason if self._has_failed else None
+
+    async def verify_kernel(self) -> None:
+        """Compare the kernel's output with the golden digest, and retry until they match."""
+        delay_seconds = 1
+        while True:
+            try:
+                # An earlier version is checked before its first round is prepared.
+                await asyncio.to_thread(verify_version_once, NEWEST_VERSIONS.algorithm_version)
+                self.unready_reason = None
+                self.is_verified.set()
+                return
+            except Exception as error:
+                self.unready_reason = f"this node refuses to compute: {str(error) or repr(error)}"
+                self._has_failed = True
+                logger.exception(self.unready_reason)
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, _MAX_KERNEL_RETRY_SECONDS)
 
 
 class ComputePool:

@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-from protoblend.control.consensus.follower import LogFollower
 from protoblend.protocol.blends import Blend
-from protoblend.rounds.inputs import LostUploadError, RoundInputs
+from protoblend.rounds.errors import LostUploadError
+from protoblend.rounds.inputs import RoundInputs
 from protoblend.rounds.loaded import LoadedRound
 from protoblend.rounds.pool import ComputePool
+from protoblend.rounds.state_copy import StateCopy
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.blend_cache import AsyncBlendCache
 
@@ -19,9 +20,9 @@ _EXTRA_SITE_COUNT = 256
 
 class BlendRecomputer:
     def __init__(
-        self, follower: LogFollower, inputs: RoundInputs, pool: ComputePool, cache: AsyncBlendCache
+        self, copy: StateCopy, inputs: RoundInputs, pool: ComputePool, cache: AsyncBlendCache
     ) -> None:
-        self._follower = follower
+        self._copy = copy
         self._inputs = inputs
         self._pool = pool
         self._cache = cache
@@ -78,6 +79,6 @@ class BlendRecomputer:
 
     def _find_absent_sites(self, round_number: int) -> set[str]:
         """Return some of the sites that have taken part in no later round."""
-        state = self._follower.state
+        state = self._copy.state
         is_absent = state.latest_rounds.rows["round"] == round_number
         return set(state.sites.names.sites.list_values(is_absent.nonzero()[0][:_EXTRA_SITE_COUNT]))

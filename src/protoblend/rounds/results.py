@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Mapping
+from collections.abc import AsyncIterator, Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -53,10 +53,10 @@ class RoundResults:
         job = self._scheduler.get_live_job()
         return job is not None and job.round == round_number == self.computed_round and job.is_idle
 
-    def get_computed_blends(self, round_number: int) -> Mapping[str, Blend]:
-        """Return the blends of the newest closed round that this node holds."""
-        job = self._scheduler.get_live_job()
-        return job.blends if job and job.round == round_number else {}
+    def find_computed_blend(self, round_number: int, site_id: str) -> Blend | None:
+        """Return the blend if this node holds it in memory."""
+        job = self._scheduler.find_job(round_number)
+        return job.board.find_blend(site_id) if job and job.board else None
 
     def select_computed_rows(self, round_number: int, index: ReceiptIndex) -> NDArray[np.bool_]:
         """Return whether this node computes each row's blend, and so holds its upload."""

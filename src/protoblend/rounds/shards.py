@@ -39,6 +39,7 @@ class ShardMap:
         scores = np.frombuffer(digests, "<u8").reshape(len(names), _SHARD_COUNT)
         rankings = np.argsort(scores, axis=0)[:_OWNER_COUNT]
         self._owner_names = np.array(names, str)[rankings]
+        self._owned_shards: dict[str, ShardMask] = {}
         self._owners = [tuple(names[index] for index in ranking) for ranking in rankings.T.tolist()]
 
     def get_owners(self, site_id: str) -> tuple[str, ...]:
@@ -52,7 +53,10 @@ class ShardMap:
         return ranks
 
     def select_shards(self, node_name: str) -> ShardMask:
-        return np.asarray(self.rank_shards(node_name) == OWNER_RANK)
+        """Repeated calls return the same array, which must not be modified."""
+        if node_name not in self._owned_shards:
+            self._owned_shards[node_name] = self.rank_shards(node_name) == OWNER_RANK
+        return self._owned_shards[node_name]
 
 
 get_shard_map = functools.lru_cache(maxsize=16)(ShardMap)

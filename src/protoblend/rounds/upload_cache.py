@@ -7,14 +7,14 @@ is stored again in a newer segment is read again, which moves it on a worker's d
 import asyncio
 from collections.abc import Sequence
 
-from protoblend.control.archive.reader import LostRecordsError, RecordReader
 from protoblend.protocol.uploads import Upload, decode_canonical
 from protoblend.rounds.index import ReceiptIndex, Rows, UploadKey
+from protoblend.rounds.state_copy import StateCopy
 from protoblend.runtime.tasks import release_gradually, spawn_task
 
 
 class UploadCache:
-    def __init__(self, reader: RecordReader) -> None:
+    def __init__(self, reader: StateCopy) -> None:
         self._reader = reader
         # The payload round, digest and upload by site. A site is in at most one generation.
         self._current: dict[str, tuple[int, bytes, Upload]] = {}
@@ -42,7 +42,8 @@ class UploadCache:
                 uploads[key.site_id] = entry[2]
             else:
                 missing.append(key)
-        payloads = await self._read_payloads(missing, retain)
+        payload_keys = [key[1:] for key in missing]
+        payloads = await self._reader.read_uploads(payload_keys, retain=retain) if missing else {}
         for site_id, _, digest in missing:
             if digest in payloads:
                 uploads[site_id] = decode_canonical(payloads[digest])
@@ -53,11 +54,3 @@ class UploadCache:
                     self._current[site_id] = payload_round, digest, uploads[site_id]
         await asyncio.sleep(0)
         return uploads
-
-    async def _read_payloads(self, keys: list[UploadKey], retain: bool) -> dict[bytes, bytes]:
-        while keys:
-            try:
-                return await self._reader.read_uploads([key[1:] for key in keys], retain=retain)
-            except LostRecordsError as error:
-                keys = [key for key in keys if key.digest not in error.digests]
-        return {}

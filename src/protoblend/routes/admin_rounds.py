@@ -13,18 +13,17 @@ from protoblend.protocol.admin import (
     RoundSummary,
     SiteSelection,
 )
-from protoblend.protocol.blends import Blend, encode_blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import (
     MSGPACK_MEDIA_TYPE,
     CurrentRound,
 )
 from protoblend.protocol.rounds import Manifest, PayloadKey
-from protoblend.protocol.uploads import compute_digest
 from protoblend.reporting.status import list_round_summaries
 from protoblend.rounds.clock import RoundClock
-from protoblend.rounds.inputs import create_blend_expired_error
-from protoblend.rounds.results import RoundResults
+from protoblend.rounds.compute_client import ComputeClient
+from protoblend.rounds.errors import create_blend_expired_error
+from protoblend.rounds.messages import HashBlends
 from protoblend.routes import context
 from protoblend.runtime.tasks import iterate_batches, spawn_task
 from protoblend.serving.access.changes import ChangeCommitter
@@ -38,7 +37,7 @@ class RoundRoutes:
         clock: RoundClock,
         archive: ReceiptArchive,
         reader: RecordReader,
-        results: RoundResults,
+        compute: ComputeClient,
         committer: ChangeCommitter,
     ) -> None:
         self._committer = committer
@@ -46,7 +45,7 @@ class RoundRoutes:
         self._clock = clock
         self._archive = archive
         self._reader = reader
-        self._results = results
+        self._compute = compute
         # Concurrent requests share a round's encoded manifest: 60 MB for a million sites.
         self._encodings = weakref.WeakValueDictionary[int, asyncio.Task[list[bytes]]]()
 
@@ -121,9 +120,9 @@ class RoundRoutes:
     )
     async def get_blend_digests(self, request: web.Request) -> web.Response:
         round_number, keys = await self._select_sites(request)
-        blend_digests: dict[str, str] = {}
-        async for blends in self._results.iterate_blends(round_number, keys):
-            blend_digests |= await asyncio.to_thread(_compute_blend_digests, blends)
+        blend_digests = await self._compute.call(
+            HashBlends(round_number, list(keys)), dict[str, str]
+        )
         return context.create_response(request, blend_digests)
 
     async def _load_closed_round(self, request: web.Request) -> Manifest:
@@ -151,7 +150,3 @@ class RoundRoutes:
 
 async def _encode_manifest(manifest: Manifest) -> list[bytes]:
     return [chunk async for (chunk,) in iterate_batches(iterate_manifest_chunks(manifest), 1)]
-
-
-def _compute_blend_digests(blends: list[Blend]) -> dict[str, str]:
-    return {blend.site_id: compute_digest(encode_blend(blend)).hex() for blend in blends}

@@ -10,10 +10,11 @@ from aiohttp import hdrs, web
 
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.membership.heartbeats import FailureDetector
+from protoblend.control.state.outcomes import Shortlists
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS, FleetReport
+from protoblend.reporting import queries
 from protoblend.reporting.dashboard.activity import Activity
-from protoblend.reporting.dashboard.fleet import Fleet
 from protoblend.reporting.dashboard.messages import (
     DEFAULT_PAGE_SIZE,
     MAX_PAGE_SIZE,
@@ -24,8 +25,7 @@ from protoblend.reporting.dashboard.messages import (
 )
 from protoblend.reporting.redaction import redact_fleet, redact_report
 from protoblend.reporting.report.builder import build_report
-from protoblend.reporting.report.shortlists import load_shortlists
-from protoblend.reporting.table_loader import TableLoader
+from protoblend.rounds.compute_client import ComputeClient
 from protoblend.routes import context
 from protoblend.serving.http.operations import Operation
 
@@ -57,14 +57,12 @@ class DashboardRoutes:
         follower: LogFollower,
         heartbeats: FailureDetector,
         activity: Activity,
-        fleet: Fleet,
-        tables: TableLoader,
+        compute: ComputeClient,
     ) -> None:
         self._follower = follower
         self._heartbeats = heartbeats
         self._activity = activity
-        self._fleet = fleet
-        self._tables = tables
+        self._compute = compute
 
     @Operation(
         "GET /v1/admin/report",
@@ -80,7 +78,7 @@ class DashboardRoutes:
         state = await self._follower.synchronize()
         start_time = self._heartbeats.get_cluster_time() - since
         periods = state.outcomes.list_periods()
-        shortlists = await load_shortlists(state, self._tables)
+        shortlists = await self._compute.call(queries.LoadShortlists(), Shortlists)
         report = await asyncio.to_thread(build_report, periods, shortlists, start_time)
         if request[context.OPERATOR].role != "admin":
             report = redact_report(report)
@@ -104,7 +102,7 @@ class DashboardRoutes:
         token="viewer",
     )
     async def get_fleet(self, request: web.Request) -> web.Response:
-        status = await self._fleet.read_status()
+        status = await self._compute.call(queries.ReadFleetStatus(), FleetStatus)
         if request[context.OPERATOR].role != "admin":
             status = redact_fleet(status)
         return context.create_response(request, status, headers=_DATA_HEADERS)
@@ -125,9 +123,10 @@ class DashboardRoutes:
             )
         offset = context.parse_integer("offset", request.query.get("offset", "0"))
         limit = context.parse_integer("limit", request.query.get("limit", str(DEFAULT_PAGE_SIZE)))
-        page = await self._fleet.read_page(
+        query = queries.ReadSitePage(
             categories[categories.index(category)], offset, min(limit, MAX_PAGE_SIZE)
         )
+        page = await self._compute.call(query, SitePage)
         return context.create_response(request, page, headers=_DATA_HEADERS)
 
 

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Awaitable, Callable
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 from aiohttp import web
@@ -12,17 +12,14 @@ from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.consensus.level_4 import WitnessRequest
 from protoblend.control.consensus.record_log import RecordRequest
 from protoblend.control.membership.heartbeats import FailureDetector
-from protoblend.delivery.blend_fetcher import BlendKey
-from protoblend.delivery.blend_source import BlendSource
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.blends import Blend
 from protoblend.replication.disk import ReadRequest, StoreRequest
 from protoblend.replication.node_client import format_node_path
 from protoblend.replication.replica import Replica
 from protoblend.replication.segment_copy import RangeRequest, read_segment_range
 from protoblend.reporting.dashboard.activity import Activity
-from protoblend.reporting.dashboard.fleet import Fleet
-from protoblend.reporting.summaries import Summarizer, SummaryRequest
+from protoblend.rounds.compute_client import ComputeClient
+from protoblend.rounds.messages import AnswerNode, NodeMethod
 from protoblend.routes.context import create_msgpack_response
 
 
@@ -31,10 +28,8 @@ def create_node_routes(
     follower: LogFollower,
     replica: Replica,
     heartbeats: FailureDetector,
-    blends: BlendSource,
     activity: Activity,
-    fleet: Fleet,
-    summarizer: Summarizer,
+    compute: ComputeClient,
 ) -> list[web.RouteDef]:
     config = bundle.config
 
@@ -49,16 +44,20 @@ def create_node_routes(
 
         return web.post(format_node_path(config.cluster_id, method), handle_call)
 
+    def create_compute_route(method: NodeMethod) -> web.RouteDef:
+        async def handle_call(request: web.Request) -> web.Response:
+            body = await compute.call(AnswerNode(method, await request.content.read()), bytes)
+            return create_msgpack_response(msgspec.Raw(body))
+
+        return web.post(format_node_path(config.cluster_id, method), handle_call)
+
     routes = [
+        *map(create_compute_route, get_args(NodeMethod)),
         create_route("heartbeat", NodeAddress, heartbeats.answer_heartbeat),
         create_route("apply-log", int, follower.apply_entries),
         create_route("read-records", ReadRequest, replica.serve_records),
         create_route("read-segment", RangeRequest, functools.partial(read_segment_range, replica)),
-        create_route("read-blends", list[BlendKey], blends.read_blends),
-        create_route("cache-blends", list[Blend], blends.cache_blends),
         create_route("read-activity", None, activity.read_activity),
-        create_route("measure-blends", int, fleet.measurer.measure_sites),
-        create_route("summarize-uploads", SummaryRequest, summarizer.summarize_own_uploads),
     ]
     if config.node.role == "aggregator":
         routes.append(create_route("store-records", StoreRequest, replica.store_records))

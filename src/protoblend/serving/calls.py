@@ -26,8 +26,6 @@ MAX_STEPS_PER_ITERATION = 256
 class Caller(Protocol):
     def send_reply(self, call_id: int, reply: Reply) -> None: ...
 
-    def confirm_token(self, call_id: int) -> None: ...
-
 
 class SiteCall:
     __slots__ = ("_call_id", "_caller", "credential", "is_pending", "on_end", "site_id")
@@ -47,10 +45,6 @@ class SiteCall:
         if self.is_pending:
             self._caller.send_reply(self._call_id, reply)
             self.end()
-
-    def confirm_token(self) -> None:
-        if self.is_pending:
-            self._caller.confirm_token(self._call_id)
 
     def fail(self, error: Exception) -> None:
         if not isinstance(error, ProblemError):
@@ -95,13 +89,6 @@ class StepQueue:
         else:
             self._count_step()
             call.run_step(step, *arguments)
-
-    def defer_step(
-        self, call: SiteCall, step: Callable[[*_Arguments], None], *arguments: *_Arguments
-    ) -> None:
-        """Like `submit_step`, but `step` never runs before this returns."""
-        self._count_step()
-        self._steps.append((call, step, arguments))
 
     def _count_step(self) -> None:
         if not self._step_count:

@@ -31,9 +31,9 @@ class LatencyHistogram(Collector):
         self._counts = [0] * (len(_LATENCY_BUCKETS_SECONDS) + 1)
         self._total_seconds = 0.0
 
-    def observe(self, seconds: float) -> None:
-        self._counts[bisect.bisect_left(_LATENCY_BUCKETS_SECONDS, seconds)] += 1
-        self._total_seconds += seconds
+    def observe(self, seconds: float, count: int = 1) -> None:
+        self._counts[bisect.bisect_left(_LATENCY_BUCKETS_SECONDS, seconds)] += count
+        self._total_seconds += count * seconds
 
     def collect(self) -> list[HistogramMetricFamily]:
         bounds = map(floatToGoString, (*_LATENCY_BUCKETS_SECONDS, math.inf))
@@ -55,6 +55,9 @@ class Metrics:
         self.front_end_restarts = self._create_counter(
             "front_end_restarts", "Front-end processes that exited or hung, and were replaced."
         )
+        self.compute_restarts = self._create_counter(
+            "compute_restarts", "Compute processes that exited or hung, and were replaced."
+        )
         self.acknowledgement_seconds = self._create_histogram(
             "acknowledgement_seconds", "From a new upload's arrival to its committed receipt."
         )
@@ -69,15 +72,17 @@ class Metrics:
         for code in ErrorCode:
             self.refusals.labels(code.value)
 
-    def observe_close_to_blend(self, round_number: int, latency_seconds: float) -> None:
-        self.close_to_blend_seconds.observe(latency_seconds)
+    def observe_close_to_blend(
+        self, round_number: int, latency_seconds: float, count: int = 1
+    ) -> None:
+        self.close_to_blend_seconds.observe(latency_seconds, count)
         counts = self.latency_counts_by_round.get(round_number)
         if counts is None:
             counts = self.latency_counts_by_round[round_number] = collections.Counter()
             if len(self.latency_counts_by_round) > RECENT_ROUND_COUNT:
                 del self.latency_counts_by_round[min(self.latency_counts_by_round)]
         exponent = math.ceil(math.log(max(latency_seconds, _MIN_LATENCY_SECONDS), _LATENCY_RATIO))
-        counts[_LATENCY_RATIO**exponent] += 1
+        counts[_LATENCY_RATIO**exponent] += count
 
     def _create_counter(self, name: str, description: str, *labels: str) -> Counter:
         return Counter(name, description, labels, namespace="protoblend", registry=self.registry)

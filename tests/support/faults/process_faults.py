@@ -56,5 +56,7 @@ PROCESS_FAULTS = {
     "kill-front-ends": functools.partial(signal_children, "frontend", signal.SIGKILL),
     "kill-storage": functools.partial(signal_children, "storage", signal.SIGKILL),
     "pause-storage": functools.partial(signal_children, "storage", signal.SIGSTOP),
+    "kill-compute": functools.partial(signal_children, "compute", signal.SIGKILL),
+    "pause-compute": functools.partial(signal_children, "compute", signal.SIGSTOP),
     "pause-front-ends": functools.partial(signal_children, "frontend", signal.SIGSTOP),
 }

@@ -2,13 +2,18 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from protoblend.delivery import blend_source
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
+from protoblend.rounds.board import Board
+from protoblend.rounds.job import RoundJob
 from protoblend.storage.blend_cache import AsyncBlendCache, BlendCache
+from tests.support.cluster import wait_until
 from tests.support.scripted import Clock, Gate
 
 OWNER = NodeAddress(name="owner", host="owner", port=1, peer_port=2)
@@ -18,18 +23,17 @@ def create_blend(round_number, site_id, origin):
     return Blend(site_id, round_number, origin, "", (), b"", ())
 
 
-class Job:
+class Job(RoundJob):
+    """Computes each requested blend at once."""
+
     def __init__(self, round_number):
-        self.round, self.blends = round_number, {}
-        self.is_finished = asyncio.Event()
+        self.round, self.task = round_number, asyncio.Future()
+        self.board = Board(round_number, np.array(["a", "absent", "b", "c", "present"], np.bytes_))
+        self.is_finished = self._is_first_pass_over = asyncio.Event()
+        self._listener, self._plan_signal, self._hold_count = Mock(), Mock(), 0
 
-    async def wait_for_assigned_sites(self):
-        await self.is_finished.wait()
-
-    def request_blend(self, site_id):
-        future = asyncio.get_running_loop().create_future()
-        future.set_result(self.blends.setdefault(site_id, create_blend(self.round, site_id, "job")))
-        return future
+    def request_blends(self, site_ids):
+        self.publish_blends([create_blend(self.round, site_id, "job") for site_id in site_ids])
 
 
 class Node:
@@ -42,17 +46,38 @@ class Node:
         self.serving_nodes = {"node": self, "owner": self.owner}
         self.owner_blends, self.sent_blends = {}, []
         cache = AsyncBlendCache(BlendCache(directory / "cache", str))
-        self.source = blend_source.BlendSource("node", self, self, self, self, cache, self)
+        self.owners = self
+        self.source = blend_source.BlendSource("node", self, self, self, cache, self)
 
     def close_round(self):
         self.retired_jobs.append(self.job)
+        if not self.job._hold_count:
+            self.job.task.cancel()
         self.job = Job(self.job.round + 1)
         self.computed_round = self.state.newest_closed_round = self.job.round
 
-    def start_newest_job(self):
+    async def request_blend(self, round_number, site_id):
+        """Ask as a front end does: for the round's board if that is open, or else by a lookup."""
+        if (job := self.find_job(round_number)) is None or job.task.done():
+            return await self.source.find_blend(blend_source.BlendKey(round_number, site_id))
+        self.source.request_blends(round_number, [site_id])
+        await wait_until(lambda: job.board.find_blend(site_id), interval_seconds=0.001)
+        return job.board.find_blend(site_id)
+
+    def compute_blend(self, site_id):
+        self.job.request_blends([site_id])
+        return self.job.board.find_blend(site_id)
+
+    def get_live_job(self):
         return self.job
 
-    get_live_job = start_newest_job
+    def find_job(self, round_number):
+        return next(
+            (job for job in (*self.retired_jobs, self.job) if job.round == round_number), None
+        )
+
+    def get_owner_name(self, site_id):
+        return "owner"
 
     def list_retired_jobs(self):
         return list(self.retired_jobs)
@@ -73,15 +98,15 @@ class Node:
 
 
 @pytest.fixture
-def node(tmp_path):
+async def node(tmp_path):
     return Node(tmp_path)
 
 
 async def test_an_owner_is_asked_once_it_or_this_node_has_computed_its_sites(node):
     node.owner_blends = {(1, site): create_blend(1, site, "owner") for site in "ab"}
-    assert (await node.source.request_blend(1, "a")).space == "owner"
+    assert (await node.request_blend(1, "a")).space == "owner"
     node.owner.computed_round = 0
-    requests = [node.source.request_blend(1, site_id) for site_id in "bc"]
+    requests = [asyncio.create_task(node.request_blend(1, site_id)) for site_id in "bc"]
     assert not (await asyncio.wait(requests, timeout=0.05))[0]
     node.job.is_finished.set()
     assert [(await request).space for request in requests] == ["owner", "job"]
@@ -92,26 +117,26 @@ async def test_an_owner_waits_briefly_for_its_own_job(node, monkeypatch, timeout
     monkeypatch.setattr(blend_source, "_LATE_OWNER_TIMEOUT_SECONDS", timeout_seconds)
     call = asyncio.create_task(node.source.read_blends([blend_source.BlendKey(1, "a")]))
     await asyncio.wait([call], timeout=0.05 if timeout_seconds else 60)
-    blend = await node.job.request_blend("a")
+    blend = node.compute_blend("a")
     node.job.is_finished.set()
     assert await call == [blend if timeout_seconds else None]
 
 
 async def test_a_close_during_a_failed_fetch_does_not_change_the_round(node):
     gate = Gate(node, "call")
-    request = node.source.request_blend(1, "a")
+    request = asyncio.create_task(node.request_blend(1, "a"))
     await gate.wait_until_reached()
     node.close_round()
     gate.open()
-    assert await request == create_blend(1, "a", "recomputer")
+    assert await request == create_blend(1, "a", "job")
 
 
 async def test_the_previous_round_stays_in_memory_while_sites_ask_for_it(node, monkeypatch):
     monkeypatch.setattr(blend_source, "time", clock := Clock())
-    absent_blend, _ = [await node.job.request_blend(site_id) for site_id in ("absent", "present")]
+    absent_blend, _ = [node.compute_blend(site_id) for site_id in ("absent", "present")]
     node.close_round()
     node.state.latest_rounds = {"absent": 1, "present": 2}
-    assert await node.source.request_blend(1, "absent") == absent_blend
+    assert await node.request_blend(1, "absent") == absent_blend
     await node.source.cache_absent_site_blends()
     assert node.retired_jobs
     clock.seconds += 2
@@ -120,7 +145,7 @@ async def test_the_previous_round_stays_in_memory_while_sites_ask_for_it(node, m
 
 
 async def test_blends_are_cached_although_two_rounds_close_before_that(node):
-    absent_blend = await node.job.request_blend("absent")
+    absent_blend = node.compute_blend("absent")
     node.state.latest_rounds = {"absent": 1}
     node.close_round()
     node.close_round()
@@ -130,8 +155,7 @@ async def test_blends_are_cached_although_two_rounds_close_before_that(node):
 
 async def test_a_node_that_cannot_compute_waits_only_for_the_owner(node):
     node.serving_nodes, node.owner.computed_round = {"owner": node.owner}, 0
-    assert not node.source.try_add_waiter(1, "a", None)
-    request = node.source.request_blend(1, "a")
+    request = asyncio.create_task(node.request_blend(1, "a"))
     assert not (await asyncio.wait([request], timeout=0.05))[0]
     node.owner_blends, node.owner.computed_round = {(1, "a"): create_blend(1, "a", "owner")}, 1
     assert (await asyncio.wait_for(request, 10)).space == "owner"

@@ -3,8 +3,7 @@ import functools
 import pytest
 
 from protoblend.delivery import held_requests
-from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.serving.ipc.messages import BlendReply, Failure
+from protoblend.protocol.errors import ProblemError
 from tests.support.http_connection import open_connection
 from tests.support.scripted import Clock
 
@@ -64,11 +63,10 @@ def test_slow_fetches_are_refused_only_if_many_wait(clock, fetch_count, refused_
     admission, errors = held_requests.FetchAdmission(), []
 
     def refuse_fetch(request, error):
-        admission.end_fetch(request, None)
+        admission.end_fetch(request)
         errors.append(error.code)
 
     for _ in range(fetch_count):
-        admission.admit_fetch()
         request = create_request(clock)
         admission.start_fetch(request, functools.partial(refuse_fetch, request))
     admission.refuse_slow_fetches()
@@ -78,20 +76,21 @@ def test_slow_fetches_are_refused_only_if_many_wait(clock, fetch_count, refused_
     assert errors == refused_count * ["overloaded"]
 
 
-def test_refusals_of_the_state_process_limit_the_rate_of_fetches_but_blends_do_not(clock):
-    admission, request = held_requests.FetchAdmission(), create_request(clock)
-    refusal = Failure.from_error(ProblemError(ErrorCode.OVERLOADED, ""))
+def test_after_slow_fetches_only_a_short_queue_is_admitted(clock):
+    admission = held_requests.FetchAdmission()
 
-    def count_admitted(reply, offered_count=1000):
-        for count in range(offered_count):
+    def count_admitted():
+        for count in range(1000):
+            request = create_request(clock)
             try:
-                admission.admit_fetch()
+                admission.start_fetch(request, lambda _, item=request: admission.end_fetch(item))
             except ProblemError:
                 return count
-            admission.start_fetch(request, None)
-            admission.end_fetch(request, reply)
-        return offered_count
+        return 1000
 
-    assert count_admitted(refusal) == 256
-    clock.seconds += 1.1
-    assert (count_admitted(refusal, 200), count_admitted(BlendReply(None, ""))) == (200, 1000)
+    assert count_admitted() == 1000
+    clock.seconds += 2
+    admission.refuse_slow_fetches()
+    assert count_admitted() == 256
+    clock.seconds += 6
+    assert count_admitted() == 1000

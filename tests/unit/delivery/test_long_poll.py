@@ -1,4 +1,7 @@
-"""One script for each race between a poll, a close, its blend, its timeout and its client."""
+"""One script for each race between a poll, a close, its blend, its timeout and its client.
+
+The front end's polls, the state process's relay and the boards are real, and so is their socket.
+"""
 
 import asyncio
 import collections
@@ -6,103 +9,157 @@ import itertools
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
-from protoblend.delivery import abandoned_fetches, long_poll
+from protoblend.delivery import long_poll, messages
+from protoblend.delivery.poll_checks import PollChecker
+from protoblend.delivery.relay import DeliveryRelay
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.rounds.board import Board
+from protoblend.rounds.messages import ComputeStatus, FailRequests
+from protoblend.rounds.owners import Owners
 from protoblend.runtime.tasks import Signal, run_periodically
-from protoblend.serving.calls import MAX_STEPS_PER_ITERATION, SiteCall
-from protoblend.serving.ipc import messages
+from protoblend.serving.access.authentication import SiteCredential, create_token_error
+from protoblend.serving.ipc.channel import Channel
+from protoblend.serving.ipc.messages import Failure
 from tests.support.cluster import wait_until
-from tests.support.scripted import Clock
+
+
+class RecordedPoll(long_poll.Poll):
+    def send_blend(self, blend, owners):
+        self.replies.append(blend and blend.round)
+
+    def send_error(self, error):
+        self.replies.append(error.code)
 
 
 class Node:
-    """Stands in for everything around a `Delivery`. The test resolves each requested blend."""
+    """Stands in for the follower, the authenticator and the compute process."""
 
-    def __init__(self, has_live_job):
-        self.has_live_job = has_live_job
-        self.failure, self.round_signal = None, Signal()
-        self.state = SimpleNamespace(
-            round=1, latest_rounds={}, oldest_upload_round=1, closed_rounds={}, open_round=self
+    def __init__(self, has_boards):
+        self.has_boards = has_boards
+        self.failure, self.round_signal, self.entry_listeners = None, Signal(), []
+        self.state = self.current_state = SimpleNamespace(
+            round=1,
+            latest_rounds={},
+            oldest_upload_round=1,
+            closed_rounds={},
+            open_round=self,
+            registry_version=0,
+            first_valid_round=0,
+            first_restored_round=0,
         )
-        self.open_site_ids, self.revoked_site_ids = set(), set()
+        self.is_stale, self.computed_round, self.status = False, 0, ComputeStatus()
+        self.open_site_ids, self.revoked_site_ids, self.checked_count = set(), set(), 0
         self.is_log_readable = asyncio.Event()
         self.is_log_readable.set()
-        # Waiters by (round, site_id). By site: a round, None for 204, or an error code.
-        self.blends, self.replies = {}, collections.defaultdict(list)
-        self.delivery = long_poll.Delivery(self, self, self, self, self, Mock(), 900)
+        # By (round, site_id): the future of a lookup, or None for a request on a board.
+        self.requests, self.boards = {}, {}
+        # By site: a round, None for 204, or an error code.
+        self._replies = collections.defaultdict(list)
+        self.metrics, self.clock = Mock(), Mock(get_seconds_since_close=lambda _: 2.0)
+        checker = PollChecker(self, self, self.clock, self)
+        self.relay = DeliveryRelay(self, checker, self, Owners(), self.clock, self.metrics)
+        self.channel = Channel(messages.StateMessage, lambda item: self.polls.handle_message(item))
+        self.polls = long_poll.LongPolls(self.channel.send_message)
 
-    def start_poll(self, site_id, after=0, wait_seconds=600):
-        call = SiteCall(self, site_id, site_id)
-        call.credential = site_id
-        self.delivery.start_poll(call, messages.GetBlend(after, wait_seconds))
-        return call
+    @property
+    def replies(self):
+        return {site_id: items for site_id, items in self._replies.items() if items}
+
+    def start_poll(self, site_id, after=0, wait_seconds=600, is_trusted=False):
+        poll = RecordedPoll(site_id, site_id, after, wait_seconds, 0)
+        poll.replies = self._replies[site_id]
+        self.polls.start_poll(poll, is_trusted=is_trusted)
+        return poll
 
     def close_round(self, site_ids):
-        self.state.latest_rounds.update(dict.fromkeys(site_ids, self.state.round))
+        number = self.state.round
+        self.state.latest_rounds.update(dict.fromkeys(site_ids, number))
+        self.state.closed_rounds[number] = Mock(closes_at=600.0, closed_at=602.0)
         self.state.round += 1
+        if self.has_boards:
+            self.boards[number] = Board(number, np.array(sorted(site_ids), np.bytes_))
         self.round_signal.notify()
+        self.send_status()
 
-    def finish_blend(self, round_number, site_id):
-        blend = Blend(site_id, round_number, "space", "", (), b"", ())
-        self.blends[round_number, site_id].set_result(blend)
+    def send_status(self):
+        boards = tuple(board.status for board in self.boards.values())
+        self.status = ComputeStatus(started_round=self.state.round - 1, boards=boards)
+        self.on_status()
 
-    def send_reply(self, site_id, reply):
-        is_failure = isinstance(reply, messages.Failure)
-        outcome = reply.code if is_failure else reply.blend and reply.blend.round
-        self.replies[site_id].append(outcome)
+    def finish_blends(self, round_number, site_ids):
+        blends = [Blend(site_id, round_number, "space", "", (), b"", ()) for site_id in site_ids]
+        if board := self.boards.get(round_number):
+            board.publish_entries(board.write_blends(blends))
+            self.send_status()
+        else:
+            for blend in blends:
+                self.requests[round_number, blend.site_id].set_result(blend)
+
+    def fail_blends(self, round_number, site_ids, error):
+        if self.has_boards:
+            self.on_failure(FailRequests(round_number, list(site_ids), Failure.from_error(error)))
+        else:
+            for site_id in site_ids:
+                self.requests[round_number, site_id].set_exception(error)
+
+    def revoke_site(self, site_id):
+        self.revoked_site_ids.add(site_id)
+        self.state.registry_version += 1
+        for listener in self.entry_listeners:
+            listener(b"")
 
     async def synchronize_blends(self, is_lazy):
         await self.is_log_readable.wait()
-        self.require_quorum()
-        return self.state
-
-    def require_quorum(self):
         if self.failure:
             raise UnavailableError(self.failure)
+        return self.state
 
-    def require_current(self, site_id):
+    def try_authenticate(self, site_id, is_counted):
+        self.checked_count += 1
         if site_id in self.revoked_site_ids:
-            raise ProblemError(ErrorCode.UNAUTHORIZED, "revoked")
+            raise create_token_error()
+        return SiteCredential(site_id, 1)
 
-    def request_blend(self, round_number, site_id):
-        assert (round_number, site_id) not in self.blends
-        return self.blends.setdefault((round_number, site_id), asyncio.Future())
+    async def call(self, request, result_type):
+        return await self.requests.setdefault((request.round, request.site_id), asyncio.Future())
 
-    def try_add_waiter(self, round_number, site_id, waiter):
-        if self.has_live_job:
-            assert (round_number, site_id) not in self.blends
-            self.blends[round_number, site_id] = waiter
-        return self.has_live_job
+    async def call_directly(self, request, result_type):
+        self.requests |= dict.fromkeys((request.round, site_id) for site_id in request.site_ids)
 
     def get_site_receipts(self, site_id):
         return {1: b""} if site_id in self.open_site_ids else {}
 
-    def format_owners(self, site_id):
-        return ""
 
-
-@pytest.fixture(params=[True, False], ids=["live_job", "future"])
+@pytest.fixture(params=[True, False], ids=["board", "lookup"])
 async def node(request):
-    node = Node(has_live_job=request.param)
-    task = asyncio.create_task(run_periodically(node.delivery.release_polls, 0))
-    yield node
+    node = Node(has_boards=request.param)
+    task = asyncio.create_task(run_periodically(node.relay.watch_log, 0))
+    async with node.relay.serve_front_end() as connection:
+        await node.channel.connect(connection.dup())
+        node.send_status()
+        await run_iterations()
+        yield node
     task.cancel()
 
 
-async def run_iterations(count=20):
+with_boards = pytest.mark.parametrize("node", [True], indirect=True)
+
+
+async def run_iterations(count=60):
     for _ in range(count):
         await asyncio.sleep(0)
 
 
 async def request_first_blend(node, **options):
-    call = node.start_poll("a", **options)
+    poll = node.start_poll("a", **options)
     node.close_round("a")
     await run_iterations()
-    assert list(node.blends) == [(1, "a")]
-    return call
+    assert list(node.requests) == [(1, "a")]
+    return poll
 
 
 async def test_a_close_releases_only_the_sites_of_its_round(node):
@@ -112,58 +169,69 @@ async def test_a_close_releases_only_the_sites_of_its_round(node):
     for round_number, site_id in enumerate("ab", 1):
         node.close_round(site_id)
         await run_iterations()
-        node.finish_blend(round_number, site_id)
+        node.finish_blends(round_number, site_id)
     await run_iterations()
-    assert (node.replies, len(node.blends)) == ({"a": [1], "b": [2]}, 2)
+    assert (node.replies, len(node.requests)) == ({"a": [1], "b": [2]}, 2)
 
 
-async def test_the_version_is_chosen_only_after_the_read_of_the_log(node):
-    node.close_round("a")
+@pytest.mark.parametrize("is_trusted", [False, True])
+async def test_the_version_is_chosen_only_after_the_read_of_the_log(node, is_trusted):
     node.is_log_readable.clear()
-    node.start_poll("a")
+    node.start_poll("a", is_trusted=is_trusted)
+    for _ in range(2):
+        node.close_round("a")
+        await run_iterations()
+    if node.has_boards:
+        node.finish_blends(1, "a")
     await run_iterations()
-    node.close_round("a")
-    await run_iterations()
-    assert node.blends == {}
+    assert (node.requests, node.replies) == ({}, {})
     node.is_log_readable.set()
     await run_iterations()
-    assert list(node.blends) == [(2, "a")]
+    assert list(node.requests) == [(2, "a")]
 
 
 async def test_a_second_close_during_the_computation_causes_no_second_reply(node):
     await request_first_blend(node)
     node.close_round("a")
     await run_iterations()
-    node.finish_blend(1, "a")
+    node.finish_blends(1, "a")
     await run_iterations()
-    assert (node.replies, len(node.blends)) == ({"a": [1]}, 1)
+    assert (node.replies, len(node.requests)) == ({"a": [1]}, 1)
 
 
-async def test_a_revocation_between_the_blend_and_its_reply_withholds_it(node):
-    await request_first_blend(node)
-    node.finish_blend(1, "a")
-    node.revoked_site_ids.add("a")
+async def test_a_revocation_during_the_computation_withholds_only_that_blend(node):
+    for site_id in "ab":
+        node.start_poll(site_id)
+    node.close_round("ab")
     await run_iterations()
+    node.revoke_site("a")
+    node.finish_blends(1, "ab")
+    await run_iterations()
+    assert node.replies == {"a": [ErrorCode.UNAUTHORIZED], "b": [1]}
+
+
+async def test_a_revoked_site_gets_no_204(node):
+    node.start_poll("a", wait_seconds=0.2)
+    await run_iterations()
+    node.revoke_site("a")
+    await wait_until(lambda: node.replies, 20, 0.01)
     assert node.replies == {"a": [ErrorCode.UNAUTHORIZED]}
 
 
-@pytest.mark.parametrize("is_computed", [False, True])
-async def test_a_client_that_disconnects_gets_no_reply_and_no_computation(node, is_computed):
-    call = await request_first_blend(node)
-    if is_computed:
-        node.finish_blend(1, "a")
-    call.end()
+async def test_a_client_that_disconnects_gets_no_reply(node):
+    node.polls.end_poll(await request_first_blend(node))
+    node.finish_blends(1, "a")
     await run_iterations()
-    assert (node.replies, node.blends[1, "a"].cancelled()) == ({}, not is_computed)
+    assert node.replies == {}
 
 
 async def test_a_loss_of_the_log_refuses_waiting_polls_but_not_chosen_versions(node):
-    node.start_poll("b")
+    node.start_poll("b", after=1)
     await request_first_blend(node)
     node.failure = "no quorum"
     node.round_signal.notify()
     await run_iterations()
-    node.finish_blend(1, "a")
+    node.finish_blends(1, "a")
     await run_iterations()
     assert node.replies == {"a": [1], "b": [ErrorCode.UNAVAILABLE]}
 
@@ -172,7 +240,7 @@ async def test_a_wait_that_expires_during_the_computation_still_gets_the_blend(n
     node.start_poll("b", wait_seconds=0.06)
     await request_first_blend(node, wait_seconds=0.05)
     await wait_until(lambda: node.replies, 20, 0.01)
-    node.finish_blend(1, "a")
+    node.finish_blends(1, "a")
     await run_iterations()
     assert node.replies == {"a": [1], "b": [None]}
 
@@ -181,7 +249,7 @@ async def test_a_blend_that_never_arrives_is_refused(node, monkeypatch):
     monkeypatch.setattr(long_poll, "_COMPUTE_TIMEOUT_SECONDS", 0.05)
     await request_first_blend(node, wait_seconds=0.01)
     await wait_until(lambda: node.replies, 20, 0.01)
-    assert (node.replies, node.blends[1, "a"].cancelled()) == ({"a": [ErrorCode.UNAVAILABLE]}, True)
+    assert node.replies == {"a": [ErrorCode.UNAVAILABLE]}
 
 
 async def test_a_lost_blend_is_reported_only_to_a_site_outside_the_open_round(node):
@@ -190,91 +258,80 @@ async def test_a_lost_blend_is_reported_only_to_a_site_outside_the_open_round(no
     for site_id in "ab":
         node.start_poll(site_id)
     await run_iterations()
-    for blend in node.blends.values():
-        blend.set_exception(ProblemError(ErrorCode.BLEND_EXPIRED, "lost"))
+    node.fail_blends(1, "ab", ProblemError(ErrorCode.BLEND_EXPIRED, "lost"))
     await run_iterations()
     node.close_round("a")
     await run_iterations()
-    node.finish_blend(2, "a")
+    node.finish_blends(2, "a")
     await run_iterations()
     assert node.replies == {"a": [2], "b": [ErrorCode.BLEND_EXPIRED]}
 
 
-async def test_a_handover_during_a_release_answers_each_poll_once(node):
+@with_boards
+async def test_a_handover_answers_each_poll_once(node):
     site_ids = [f"site-{index}" for index in range(2000)]
     for site_id in site_ids:
         node.start_poll(site_id)
     await run_iterations()
+    node.relay.refuse_waiting_polls(0.25, "stopping")
     node.close_round(site_ids)
-    while not node.blends:
-        await run_iterations(1)
-    node.delivery.refuse_waiting_polls(1.0, "stopping")
+    node.relay.refuse_waiting_polls(1.0, "stopping")
+    node.finish_blends(1, site_ids)
     await run_iterations()
-    for key in node.blends:
-        node.finish_blend(*key)
-    await run_iterations()
-    assert 0 < len(node.blends) < len(site_ids)
     assert node.replies == {
-        site_id: [1 if (1, site_id) in node.blends else ErrorCode.UNAVAILABLE]
-        for site_id in site_ids
+        site_id: [ErrorCode.UNAVAILABLE if index < 500 else 1]
+        for index, site_id in enumerate(site_ids)
     }
 
 
-@pytest.mark.parametrize("is_log_stalled", [False, True])
-async def test_no_iteration_of_the_loop_serves_a_whole_fleet(node, is_log_stalled):
-    async def get_largest_step(results):
-        counts = [0]
-        while counts[-1] < len(site_ids):
-            await run_iterations(1)
-            counts.append(len(results))
-        return max(later - earlier for earlier, later in itertools.pairwise(counts))
-
-    site_ids = [f"site-{index}" for index in range(3000)]
-    if is_log_stalled:
-        node.is_log_readable.clear()
+@with_boards
+async def test_a_fleet_is_answered_in_steps_and_without_the_state_process(node):
+    site_ids, counts = [f"site-{index}" for index in range(3000)], [0]
     for site_id in site_ids:
         node.start_poll(site_id)
-        await run_iterations(1)
     await run_iterations()
     node.close_round(site_ids)
-    node.is_log_readable.set()
-    assert await get_largest_step(node.blends) <= 2 * MAX_STEPS_PER_ITERATION
-    for key in node.blends:
-        node.finish_blend(*key)
-    assert await get_largest_step(node.replies) <= 2 * MAX_STEPS_PER_ITERATION
+    node.finish_blends(1, site_ids)
+    while counts[-1] < len(site_ids):
+        await run_iterations(1)
+        counts.append(len(node.replies))
+    assert max(later - earlier for earlier, later in itertools.pairwise(counts)) <= 256
+    await run_iterations()
+    assert (node.checked_count, node.relay.has_backlog) == (len(site_ids), False)
 
 
-@pytest.mark.parametrize("is_computed", [False, True])
-async def test_the_retry_of_a_fetch_gets_the_blend_that_its_first_attempt_began(node, is_computed):
-    (await request_first_blend(node, wait_seconds=0)).end()
-    if is_computed:
-        node.finish_blend(1, "a")
+async def test_the_retry_of_a_fetch_gets_the_blend_that_its_first_attempt_began(node):
+    node.polls.end_poll(await request_first_blend(node, wait_seconds=0))
     node.start_poll("a", wait_seconds=0)
     await run_iterations()
-    if not is_computed:
-        node.finish_blend(1, "a")
+    node.finish_blends(1, "a")
     await run_iterations()
     assert node.replies == {"a": [1]}
 
 
-async def test_behind_many_slow_fetches_only_ready_blends_are_served(node, monkeypatch):
-    monkeypatch.setattr(abandoned_fetches, "time", clock := Clock())
-    site_ids = [f"site-{index}" for index in range(200)]
-    node.close_round([*site_ids, "new", "polling"])
+@with_boards
+async def test_polls_move_to_the_board_of_a_new_compute_process(node):
+    await request_first_blend(node)
+    node.requests, node.status = {}, ComputeStatus()
+    node.on_status()
     await run_iterations()
-    calls = [node.start_poll(site_id, wait_seconds=0) for site_id in site_ids]
+    node.boards[1] = Board(1, np.array([b"a"]))
+    node.send_status()
     await run_iterations()
-    for call in calls:
-        call.end()
-    clock.seconds += 2
-    node.finish_blend(1, "site-7")
-    for site_id, wait_seconds in {"site-7": 0, "site-8": 0, "new": 0, "polling": 60}.items():
-        node.start_poll(site_id, wait_seconds=wait_seconds)
+    assert list(node.requests) == [(1, "a")]
+    node.finish_blends(1, "a")
     await run_iterations()
-    assert node.replies == {"site-7": [1], "site-8": ["overloaded"], "new": ["overloaded"]}
-    assert not node.blends[1, "new"].done()
-    node.close_round([])
-    await wait_until(node.blends[1, "new"].cancelled, 20, 0.01)
+    assert node.replies == {"a": [1]}
+
+
+@with_boards
+async def test_a_board_that_cannot_be_opened_is_replaced_by_lookups(node, monkeypatch):
+    monkeypatch.setattr(long_poll, "BoardReader", Mock(side_effect=OSError("no descriptor")))
+    await request_first_blend(node)
+    node.boards.clear()
+    node.finish_blends(1, "a")
+    await run_iterations()
+    assert node.replies == {"a": [1]}
 
 
 async def test_one_failed_read_of_the_log_refuses_only_some_of_many_polls(node):
@@ -286,3 +343,26 @@ async def test_one_failed_read_of_the_log_refuses_only_some_of_many_polls(node):
         node.round_signal.notify()
         await run_iterations()
         assert len(node.replies) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("is_poll_early", "computed_round", "seconds_since_close", "expected_count"),
+    [(True, 1, 2.0, 1), (False, 0, 2.0, 1), (False, 1, 2.0, 0), (False, 0, 500.0, 0)],
+    ids=["before_close", "during_computation", "afterwards", "closed_before_start"],
+)
+async def test_the_latency_is_measured_for_sites_that_waited_for_the_computation(
+    node, is_poll_early, computed_round, seconds_since_close, expected_count
+):
+    node.clock.get_seconds_since_close = lambda _: seconds_since_close
+    if is_poll_early:
+        node.start_poll("a")
+        await run_iterations()
+    node.close_round("a")
+    node.computed_round = computed_round
+    if not is_poll_early:
+        node.start_poll("a")
+    await run_iterations()
+    node.finish_blends(1, "a")
+    await run_iterations()
+    assert node.replies == {"a": [1]}
+    assert node.metrics.observe_close_to_blend.call_count == expected_count

@@ -50,13 +50,11 @@ async def test_old_blend_comes_from_its_owner_during_a_stalled_cache_write(tmp_p
     node, stall = Node(tmp_path), Stall()
     node.close_round()
     node.retired_jobs.clear()
-    expected = await node.source.request_blend(1, "bus")
+    expected = await node.request_blend(1, "bus")
     blends = (create_blend(1, "other", "cache") for _ in map(stall.__conform__, [None]))
     async with stall.hold_write(node.source.cache_blends(blends)):
         async with asyncio.timeout(READ_TIMEOUT_SECONDS):
-            results = await asyncio.gather(
-                *(node.source.request_blend(1, "bus") for _ in range(20))
-            )
+            results = await asyncio.gather(*(node.request_blend(1, "bus") for _ in range(20)))
             node.close_round()
             await node.source.cache_absent_site_blends()
     assert (results, node.retired_jobs) == ([expected] * 20, [])

@@ -5,15 +5,14 @@ from unittest.mock import Mock
 
 import pytest
 
-from protoblend.node.state import readiness
 from protoblend.protocol.errors import UnavailableError
-from protoblend.rounds.pool import ComputePool
+from protoblend.rounds.pool import ComputePool, KernelCheck
 
 
 async def test_a_waiting_computation_fails_until_the_check_passes(monkeypatch):
     verify = Mock(side_effect=ValueError("wrong digest"))
-    monkeypatch.setattr(readiness, "verify_version_once", verify)
-    check = readiness.KernelCheck()
+    monkeypatch.setattr("protoblend.rounds.pool.verify_version_once", verify)
+    check = KernelCheck()
     pool = ComputePool(1, 0, check.is_verified, check.get_failure)
     computation = asyncio.create_task(pool.run(int, "1"))
     verification = asyncio.create_task(check.verify_kernel())

@@ -22,8 +22,9 @@ from protoblend.protocol.uploads import (
 from protoblend.replication.disk import StoreRequest
 from protoblend.rounds import inputs as inputs_module
 from protoblend.rounds import loaded as loaded_module
+from protoblend.rounds.errors import LostUploadError
 from protoblend.rounds.index import UploadKey, convert_columns, merge_indexes
-from protoblend.rounds.inputs import LostUploadError, RoundInputs
+from protoblend.rounds.inputs import RoundInputs
 from protoblend.rounds.loaded import LoadedRound
 from protoblend.rounds.pool import ComputePool
 from protoblend.rounds.shards import STANDBY_RANK, compute_shard, get_shard_map
@@ -32,6 +33,7 @@ from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_uploa
 from protoblend.storage.segments import SegmentKey
 from tests.support.cluster import wait_until
 from tests.support.scripted import Clock, ScriptedCluster
+from tests.support.state_copies import SharedStateCopy
 
 SITE_IDS = [f"site-{index}" for index in range(120)]
 REFERENCE_COUNT = 8
@@ -44,10 +46,9 @@ class Node:
         node = cluster.nodes["c"]
         self.reader, self.read_digests, self.lost_digests = node.reader, [], set()
         self.ranks = get_shard_map(frozenset(node_names)).rank_shards("c")
-        self.cache = UploadCache(self)
-        self.inputs = RoundInputs(
-            node.follower, node.archive, self.cache, lambda: self.ranks, lambda: 0.0
-        )
+        copy = SharedStateCopy(node.follower, self)
+        self.cache = UploadCache(copy)
+        self.inputs = RoundInputs(copy, node.archive, self.cache, lambda: self.ranks)
 
     async def read_uploads(self, keys, retain):
         digests = [digest for _, digest in keys]

@@ -1,11 +1,11 @@
 """Finds the receipts of any retained round: in the state, or else in the round's manifest."""
 
 import asyncio
+from typing import Protocol
 
 import msgspec
 
-from protoblend.control.archive.reader import RecordReader
-from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.receipts import RoundReceipts
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.rounds import Manifest
@@ -19,8 +19,17 @@ _RECEIPT_SIZE_BYTES = 120
 _MANIFEST_SIZE_BYTES = 4096
 
 
+class _StateSource(Protocol):
+    @property
+    def state(self) -> ClusterState: ...
+
+
+class _PayloadReader(Protocol):
+    async def read_payload(self, key: SegmentKey, digest: bytes) -> bytes: ...
+
+
 class ReceiptArchive:
-    def __init__(self, follower: LogFollower, reader: RecordReader) -> None:
+    def __init__(self, follower: _StateSource, reader: _PayloadReader) -> None:
         self._follower = follower
         self._reader = reader
         # From the least to the most recently used, with their sizes in bytes.

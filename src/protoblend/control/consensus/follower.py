@@ -102,6 +102,8 @@ class LogFollower:
         self.current_state: ClusterState | None = None
         # Above zero, this spaces reads and batches while CPU time is short. See `BatchPacer`.
         self.batch_interval_seconds = 0.0
+        # Called with each entry, after it has been applied.
+        self.entry_listeners: list[Callable[[bytes], None]] = []
         self._replicator = replicator
         self._read_signal = Signal()
         self._count_workers = count_workers
@@ -409,6 +411,8 @@ class LogFollower:
         for entry, outcome in zip(entries, outcomes, strict=True):
             if entry.command.request_id in self._outcomes:
                 self._outcomes[entry.command.request_id].append(outcome)
+            for listener in self.entry_listeners:
+                listener(entry.content)
         if self.state.round != previous_round:
             self._notify_round_change()
 

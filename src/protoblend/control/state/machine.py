@@ -388,8 +388,7 @@ class ClusterState(Registry, kw_only=True):
         return None
 
     def _close_round(self, command: commands.CloseRound) -> None:
-        if self.feature_level >= 3:
-            self._record_withdrawals()
+        self.open_round.record = self.create_closing_record()
         receipts, record = self.open_round, self.open_round.record
         if self.feature_level >= commands.FEATURE_LEVEL_0_3_1 and receipts.upload_count:
             self.reserved_space_keys = receipts.select_reserved_spaces(self._get_limit_rules())
@@ -607,16 +606,18 @@ class ClusterState(Registry, kw_only=True):
             excluded_sites = tuple(sorted([*record.excluded_sites, *new_ids]))
             self.open_round.record = msgspec.structs.replace(record, excluded_sites=excluded_sites)
 
-    def _record_withdrawals(self) -> None:
-        """Complete the open round's record, which alone decides who is a peer in that round."""
+    def create_closing_record(self) -> RoundRecord:
+        """Return the open round's record as a close would complete it, with the withdrawals."""
         record, site_ids = self.open_round.record, self.open_round.site_ids
+        if self.feature_level < 3:
+            return record
         excluded_ids = self.excluded_sites.union(record.excluded_sites)
         if record.algorithm_version >= 3:
             excluded_ids = {site_id for site_id in excluded_ids if site_id in site_ids}
         elif self.first_valid_round and self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
             # The `settings_digest` of these versions does not hash `first_valid_round`.
             excluded_ids.add(f"{WITHDRAWAL_MARKER_PREFIX}{self.first_valid_round}")
-        self.open_round.record = msgspec.structs.replace(
+        return msgspec.structs.replace(
             record,
             excluded_sites=tuple(sorted(excluded_ids)),
             first_valid_round=self.first_valid_round or msgspec.UNSET,

@@ -13,6 +13,7 @@ import time
 from protoblend.config.key_pairs import load_public_key_pair
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.ingest.admission import UploadAdmission
+from protoblend.node.frontend.blend_api import BlendApi
 from protoblend.node.frontend.forwarding import Forwarder
 from protoblend.node.frontend.site_api import SiteApi
 from protoblend.node.frontend.state_client import StateClient
@@ -24,8 +25,7 @@ from protoblend.serving.http.tls_transport import TlsTransport, allow_half_close
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.supervisor import run_child
 
-# A lower priority than the compute threads, because one that is preempted while it holds the GIL
-# stalls the state process.
+# Sites must not starve replication, the close or the kernel.
 _NICENESS = 8
 _MAINTENANCE_INTERVAL_SECONDS = 2.0
 # With fewer free descriptors, each new connection replaces one of the client that has the most.
@@ -45,7 +45,9 @@ class FrontEndServer:
         self._connections: dict[HttpConnection, None] = {}
         self._state = StateClient(self._handle_status)
         self._admission = UploadAdmission()
-        self._site_api = SiteApi(self._state, self._admission)
+        self._blends = BlendApi(self._state, bundle.config.poll_limit_seconds)
+        self._poll_connection = socket.socket(fileno=settings.poll_descriptor)
+        self._site_api = SiteApi(self._state, self._admission, self._blends)
         self._forwarder = Forwarder(self._state, settings.api_socket_name)
         allow_half_close(self._tls.context)
         self._limits = ClientLimits(get_max_connection_count() - _SPARE_CONNECTION_COUNT)
@@ -58,9 +60,10 @@ class FrontEndServer:
     async def serve(self, connection: socket.socket) -> None:
         """Return when the state process has closed the channel."""
         channel = self._state.channel
+        await self._blends.channel.connect(self._poll_connection)
         await channel.connect(connection)
         maintenance_time = 0.0
-        while not channel.closed.done():
+        while not (channel.closed.done() or self._blends.channel.closed.done()):
             await asyncio.wait([channel.closed], timeout=messages.STATUS_INTERVAL_SECONDS)
             self._state.expire_calls()
             self._forwarder.expire_requests()

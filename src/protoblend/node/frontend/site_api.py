@@ -11,16 +11,15 @@ from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote
 
-from protoblend.delivery.held_requests import FetchAdmission, NodeWatches
+from protoblend.delivery.held_requests import NodeWatches
 from protoblend.ingest import upload_content
 from protoblend.ingest.admission import UploadAdmission
+from protoblend.node.frontend.blend_api import BlendApi, create_owner_headers
 from protoblend.node.frontend.state_client import StateClient
-from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
-    OWNERS_HEADER,
     Receipt,
 )
 from protoblend.serving.http import inputs
@@ -37,11 +36,11 @@ class _UploadKey(NamedTuple):
 
 
 class SiteApi:
-    def __init__(self, state: StateClient, admission: UploadAdmission) -> None:
+    def __init__(self, state: StateClient, admission: UploadAdmission, blends: BlendApi) -> None:
         self._state = state
         self._admission = admission
         self._watches = NodeWatches()
-        self._fetches = FetchAdmission()
+        self._blends = blends
         handlers: dict[str, dict[bytes, Callable[..., None]]] = {
             UPLOAD_PATH: {b"PUT": self._put_upload, b"GET": self._get_receipt},
             BLEND_PATH: {b"GET": self._get_blend},
@@ -75,11 +74,11 @@ class SiteApi:
         status = self._state.status
         is_serving = not (status.is_draining or self._state.is_unresponsive)
         self._watches.release_requests(status.computing_urls if is_serving else ())
-        self._fetches.refuse_slow_fetches()
+        self._blends.maintain_polls()
 
     def _get_current_round(self, request: Request) -> None:
         def send_round(reply: messages.RoundReply) -> None:
-            headers = {} if reply.owners is None else _create_owner_headers(reply.owners)
+            headers = {} if reply.owners is None else create_owner_headers(reply.owners)
             if reply.highest_sequence is not None:
                 headers[HIGHEST_SEQUENCE_HEADER] = str(reply.highest_sequence)
             headers[DELTA_UPLOADS_HEADER] = "1"
@@ -101,22 +100,14 @@ class SiteApi:
         parameters = _parse_query(request)
         try:
             after = inputs.parse_integer("after", parameters.get("after", "0"), minimum=-1)
-            query = messages.GetBlend(
-                after,
-                inputs.parse_wait(parameters.get("wait", "0")),
-                inputs.parse_integer("receipt_round", parameters.get("receipt_round", "0")),
+            wait_seconds = inputs.parse_wait(parameters.get("wait", "0"))
+            receipt_round = inputs.parse_integer(
+                "receipt_round", parameters.get("receipt_round", "0")
             )
         except ProblemError as error:
             self._refuse_request(request, site_id, error)
-            return
-        send_blend = functools.partial(_send_blend, request)
-        if query.wait_seconds:
-            self._state.send_call(request, site_id, query, send_blend)
         else:
-            self._fetches.admit_fetch()
-            end_fetch = functools.partial(self._fetches.end_fetch, request)
-            call_id = self._state.send_call(request, site_id, query, send_blend, end_fetch)
-            self._fetches.start_fetch(request, functools.partial(self._state.fail_call, call_id))
+            self._blends.start_poll(request, site_id, after, wait_seconds, receipt_round)
 
     def _get_receipt(self, request: Request, site_id: str, *texts: str) -> None:
         self._admission.admit_replay()
@@ -237,19 +228,6 @@ def _send_receipt(request: Request, key: _UploadKey, reply: messages.ReceiptRepl
     _send_message(request, 201 if reply.is_new else 200, headers, Receipt(*key, reply.digest.hex()))
 
 
-def _send_blend(request: Request, reply: messages.BlendReply) -> None:
-    headers = _create_owner_headers(reply.owners)
-    if reply.blend is None:
-        request.send_response(204, headers)
-        return
-    media_type = headers["Content-Type"] = choose_media_type(request.get_header(b"accept"))
-    request.send_response(200, headers, encode_blend(reply.blend, media_type))
-
-
 def _send_message(request: Request, status: int, headers: dict[str, str], message: object) -> None:
     media_type = headers["Content-Type"] = choose_media_type(request.get_header(b"accept"))
     request.send_response(status, headers, encode_message(message, media_type))
-
-
-def _create_owner_headers(owners: str) -> dict[str, str]:
-    return {OWNERS_HEADER: owners, "Cache-Control": "no-store"}

@@ -13,17 +13,15 @@ from protoblend.protocol.messages import RETRY_HERE_HEADER
 from protoblend.serving.http.connection import Request, send_failure
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.channel import Channel
-from protoblend.serving.ipc.deviations import DeviationCache
 
 logger = logging.getLogger(__name__)
 
-# For every call but a long poll, which the state process times.
 _CALL_TIMEOUT_SECONDS = 8.0
 # After this long, the other nodes have taken over this node's shards.
 _UNRESPONSIVE_SECONDS = 3.0
 # The status may be out of date, so a few requests reach a state process that is catching up.
 _MAX_PROBES_PER_STATUS = 32
-_UNRESPONSIVE_REASON = "the state process of this node does not answer"
+UNRESPONSIVE_REASON = "the state process of this node does not answer"
 # These failures do not prove that the token is valid.
 _UNAUTHENTICATED_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.RATE_LIMITED, ErrorCode.UNAVAILABLE)
 
@@ -41,7 +39,6 @@ class StateClient:
         )
         self.status = messages.Status(-1, 0, "this node is starting", False, 0.0, True)
         self._on_status = on_status
-        self._deviations = DeviationCache()
         self._call_ids = itertools.count()
         self._calls: dict[int, _PendingCall] = {}
         # Monotonic deadlines by call ID, in ascending order.
@@ -60,7 +57,7 @@ class StateClient:
 
     def require_answering(self) -> None:
         if self.is_unresponsive:
-            raise UnavailableError(_UNRESPONSIVE_REASON)
+            raise UnavailableError(UNRESPONSIVE_REASON)
 
     def admit_request(self) -> None:
         """Raises `UnavailableError` instead of asking a state process that serves no sites."""
@@ -84,8 +81,7 @@ class StateClient:
         """
         call_id = next(self._call_ids)
         self._calls[call_id] = _PendingCall(request, handle_reply, on_end)
-        if not isinstance(query, messages.GetBlend):
-            self._deadlines[call_id] = time.monotonic() + _CALL_TIMEOUT_SECONDS
+        self._deadlines[call_id] = time.monotonic() + _CALL_TIMEOUT_SECONDS
         request.on_abort = functools.partial(self._cancel_call, call_id)
         authorization, is_first = request.get_header(b"authorization"), request.call_count == 0
         request.call_count += 1
@@ -100,7 +96,7 @@ class StateClient:
         """Answer without a call. The next report counts the refusal."""
         if request.path.startswith("/v1/"):
             self._refusal_counts[error.code] += 1
-        self._send_failure(request, messages.Failure.from_error(error))
+        self.send_failure(request, messages.Failure.from_error(error))
 
     def is_isolated(self) -> bool:
         """Whether a 503 closes its connection, so that a TCP balancer can choose another node."""
@@ -110,7 +106,7 @@ class StateClient:
         status = self.status
         return status.is_outage_shared and not (status.is_draining or self.is_unresponsive)
 
-    def _send_failure(self, request: Request, failure: messages.Failure) -> None:
+    def send_failure(self, request: Request, failure: messages.Failure) -> None:
         should_stay = failure.code is ErrorCode.OVERLOADED or (
             failure.code is ErrorCode.UNAVAILABLE and self._is_outage_shared()
         )
@@ -133,7 +129,7 @@ class StateClient:
         self._missed_status_count += 1
         now = time.monotonic()
         if self.is_unresponsive:
-            call_ids, detail = list(self._calls), _UNRESPONSIVE_REASON
+            call_ids, detail = list(self._calls), UNRESPONSIVE_REASON
         else:
             expired = itertools.takewhile(lambda item: item[1] < now, self._deadlines.items())
             call_ids = [call_id for call_id, _ in expired]
@@ -159,25 +155,23 @@ class StateClient:
             self.status, self._probe_count = message, 0
             self._on_status(message)
             return
-        if isinstance(message, messages.TokenConfirmation):
-            if (call := self._calls.get(message.call_id)) is not None:
-                call.request.mark_authenticated()
-            return
-        if isinstance(message.reply, messages.BlendReply):
-            self._deviations.restore_reply(message.reply)
         if (call := self._end_call(message.call_id, message.reply)) is not None:
             request, reply = call.request, message.reply
-            code = reply.code if isinstance(reply, messages.Failure) else None
-            connection = request.connection
-            connection.is_trusted = code not in _UNAUTHENTICATED_CODES
-            if connection.is_trusted:
-                request.mark_authenticated()
-            elif code is not ErrorCode.UNAVAILABLE:
-                request.throttle_response()
+            self.record_authentication(
+                request, reply.code if isinstance(reply, messages.Failure) else None
+            )
             if isinstance(reply, messages.Failure):
-                self._send_failure(request, reply)
+                self.send_failure(request, reply)
             else:
                 self.run_step(request, call.handle_reply, reply)
+
+    def record_authentication(self, request: Request, code: ErrorCode | None) -> None:
+        """`code` is that of the state process's refusal, if it has refused `request`."""
+        request.connection.is_trusted = code not in _UNAUTHENTICATED_CODES
+        if request.connection.is_trusted:
+            request.mark_authenticated()
+        elif code is not ErrorCode.UNAVAILABLE:
+            request.throttle_response()
 
     def run_step(self, request: Request, step: Callable[..., None], *arguments: object) -> None:
         """Call `step`. An exception in it becomes the response."""

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.machine import ClusterState
-from protoblend.delivery.long_poll import Delivery
 from protoblend.ingest.uploads import Ingest
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.rounds.clock import RoundClock
@@ -26,14 +25,12 @@ class Dispatcher:
         clock: RoundClock,
         owners: Owners,
         ingest: Ingest,
-        delivery: Delivery,
     ) -> None:
         self._authenticator = authenticator
         self._follower = follower
         self._clock = clock
         self._owners = owners
         self._ingest = ingest
-        self._delivery = delivery
         self._waits = SharedWaits()
 
     def handle_call(self, call: SiteCall, message: messages.Call) -> None:
@@ -44,10 +41,7 @@ class Dispatcher:
                 if not self._try_call(call, message):
                     raise create_token_error()
 
-            if isinstance(message.query, messages.GetBlend):
-                self._waits.run_after(self._follower.synchronize_blends, (False,), call, retry_call)
-            else:
-                self._waits.run_after(self._follower.synchronize, (), call, retry_call)
+            self._waits.run_after(self._follower.synchronize, (), call, retry_call)
 
     def _try_call(self, call: SiteCall, message: messages.Call) -> bool:
         """Return False if the token may be newer than the applied state."""
@@ -70,10 +64,6 @@ class Dispatcher:
                 self._ingest.put_digest(call, query)
             case messages.ProbeUpload() as query:
                 self._ingest.probe_upload(call, query)
-            case messages.GetBlend() as query:
-                self._delivery.start_poll(call, query)
-                if query.wait_seconds:
-                    call.confirm_token()
             case messages.GetReceipt() as query:
                 self._ingest.get_receipt(call, query)
             case messages.Refuse() as query:

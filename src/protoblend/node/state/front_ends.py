@@ -9,6 +9,7 @@ from typing import Any, NoReturn
 import msgspec
 
 from protoblend.config.node import NodeBundle, NodeConfig
+from protoblend.delivery.relay import DeliveryRelay
 from protoblend.node.state.process_metrics import NodeProcessCollector
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.runtime.cpus import get_cpu_count
@@ -17,7 +18,6 @@ from protoblend.serving.calls import SiteCall
 from protoblend.serving.http.listener import bind_socket, choose_listen_host
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.channel import Channel
-from protoblend.serving.ipc.deviations import DeviationCache
 from protoblend.serving.ipc.supervisor import (
     RESTART_DELAY_SECONDS,
     ChildProcess,
@@ -66,7 +66,6 @@ class FrontEnd:
         self.report: messages.FrontEndReport | None = None
         self._handle_call = handle_call
         self._metrics = metrics
-        self._deviations = DeviationCache()
         self._calls: dict[int, SiteCall] = {}
 
     def send_status(self, status: messages.Status) -> None:
@@ -76,14 +75,9 @@ class FrontEnd:
 
     def send_reply(self, call_id: int, reply: messages.Reply) -> None:
         del self._calls[call_id]
-        if isinstance(reply, messages.BlendReply):
-            self._deviations.strip_reply(reply)
-        elif isinstance(reply, messages.Failure):
+        if isinstance(reply, messages.Failure):
             self._metrics.refusals.labels(reply.code.value).inc()
         self.channel.send_message(messages.Response(call_id, reply))
-
-    def confirm_token(self, call_id: int) -> None:
-        self.channel.send_message(messages.TokenConfirmation(call_id))
 
     def end_calls(self) -> None:
         while self._calls:
@@ -112,6 +106,7 @@ class FrontEndPool:
         self,
         bundle: NodeBundle,
         handle_call: CallHandler,
+        delivery: DeliveryRelay,
         metrics: Metrics,
     ) -> None:
         # The abstract Unix socket to which the front ends proxy every other route.
@@ -122,6 +117,7 @@ class FrontEndPool:
         self._count = choose_front_end_count(bundle.config)
         self._handle_call = handle_call
         self._metrics = metrics
+        self._delivery = delivery
         self._front_ends: list[FrontEnd] = []
         metrics.registry.register(NodeProcessCollector(list_child_pids))
 
@@ -191,9 +187,15 @@ class FrontEndPool:
         """Start one front end, and return when it has ended. Raises `OSError`."""
         if self._is_draining:
             return
+        async with self._delivery.serve_front_end() as poll_connection:
+            await self._run_process(poll_connection.fileno())
+
+    async def _run_process(self, poll_descriptor: int) -> None:
         module, descriptor = "protoblend.node.frontend.main", self._listener.fileno()
-        settings = messages.FrontEndSettings(descriptor, self.api_socket_name)
-        child = start_child("front end", module, self._bundle, settings, [descriptor])
+        settings = messages.FrontEndSettings(descriptor, poll_descriptor, self.api_socket_name)
+        child = start_child(
+            "front end", module, self._bundle, settings, [descriptor, poll_descriptor]
+        )
         async with child as (process, connection):
             front_end = FrontEnd(process, self._handle_call, self._metrics, self._count)
             self._front_ends.append(front_end)

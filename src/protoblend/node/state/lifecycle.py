@@ -7,12 +7,12 @@ import time
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.membership.heartbeats import FailureDetector
 from protoblend.control.membership.roles import Role
-from protoblend.delivery.long_poll import Delivery
+from protoblend.delivery.relay import DeliveryRelay
 from protoblend.node.state.front_ends import STOPPING_REASON, FrontEndPool
 from protoblend.node.state.pacing import BatchPacer
 from protoblend.rounds.clock import RoundClock
+from protoblend.rounds.compute_client import ComputeClient
 from protoblend.rounds.owners import Owners
-from protoblend.rounds.scheduler import Scheduler
 from protoblend.serving.ipc.messages import STATUS_INTERVAL_SECONDS
 
 # Waiting sites leave at an even rate over this time, because each needs a handshake elsewhere.
@@ -35,8 +35,8 @@ class SiteLifecycle:
         self,
         front_ends: FrontEndPool,
         follower: LogFollower,
-        scheduler: Scheduler,
-        delivery: Delivery,
+        compute: ComputeClient,
+        delivery: DeliveryRelay,
         role: Role,
         heartbeats: FailureDetector,
         owners: Owners,
@@ -44,7 +44,7 @@ class SiteLifecycle:
     ) -> None:
         self._front_ends = front_ends
         self._follower = follower
-        self._scheduler = scheduler
+        self._compute = compute
         self._delivery = delivery
         self._role = role
         self._heartbeats = heartbeats
@@ -61,7 +61,7 @@ class SiteLifecycle:
             return False
         return (
             self._clock.get_seconds_until_close() == 0
-            or self._scheduler.computed_round < (self._follower.state.newest_closed_round or 0)
+            or self._compute.computed_round < (self._follower.state.newest_closed_round or 0)
             or self._delivery.has_backlog
         )
 
@@ -156,5 +156,5 @@ class SiteLifecycle:
         self._clock.delivery_seconds = round(own_seconds, 2)
         if now > self._delivery_end_time + own_seconds + _LATE_NODE_MARGIN_SECONDS:
             return frozenset()
-        round_number = self._scheduler.computed_round
+        round_number = self._compute.computed_round
         return frozenset(node.address.url for node in nodes if node.computed_round < round_number)

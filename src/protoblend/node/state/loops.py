@@ -7,10 +7,11 @@ from protoblend.config.node import ConfigError
 from protoblend.control.archive.retention import delete_expired_segments
 from protoblend.control.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from protoblend.control.membership.roles import Loop
+from protoblend.node.state import conditions
+from protoblend.node.state.conditions import ConditionPublisher
 from protoblend.node.state.wiring import Node
 from protoblend.protocol.parameters import validate_parameters
 from protoblend.replication.disk import SegmentDisk
-from protoblend.reporting.report.recorder import OutcomeRecorder
 from protoblend.runtime.tasks import run_periodically
 from protoblend.serving.ipc.supervisor import RESTART_DELAY_SECONDS
 
@@ -28,21 +29,22 @@ async def start_node(node: Node) -> list[Loop]:
     loops += [
         run_periodically(replication.storage.run_process, RESTART_DELAY_SECONDS),
         run_periodically(node.sites.lifecycle.publish_status, 0),
-        run_periodically(node.sites.delivery.release_polls, 0),
+        run_periodically(node.sites.delivery.watch_log, 0),
+        run_periodically(
+            functools.partial(rounds.compute.run_process, replication.storage.handover_descriptor),
+            RESTART_DELAY_SECONDS,
+        ),
         follower.run(),
         run_periodically(follower.confirm_state, 0.5, lambda: follower.failure is not None),
         run_periodically(replication.heartbeats.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS),
-        run_periodically(rounds.scheduler.schedule_shards, 0),
-        run_periodically(rounds.inputs.prefetch_periodically, 0, lambda: _may_prefetch(node)),
+        run_periodically(ConditionPublisher(node).publish_conditions, 0),
         run_periodically(
             functools.partial(_delete_expired_segments, node), 5.0, lambda: _may_delete(node)
         ),
-        run_periodically(node.views.tables.prune_file, 2.0, functools.partial(_may_maintain, node)),
     ]
     if follower.record_log is not None:
         loops.append(run_periodically(follower.record_log.poll_etcd, 0))
     steps: list[tuple[Callable[[], Awaitable[object]], float]] = [
-        (rounds.blends.cache_absent_site_blends, 0.5),
         (node.access.authenticator.save_operators, 0.1),
         (node.access.issuer.import_secrets, 1.0),
     ]
@@ -54,56 +56,32 @@ async def start_node(node: Node) -> list[Loop]:
         loops += _create_maintenance_loops(node)
     else:
         steps.append((replication.upgrader.register_worker, 0.1))
-    is_following = functools.partial(_is_following, node)
+    is_following = functools.partial(conditions.is_following, node)
     return loops + [run_periodically(step, seconds, is_following) for step, seconds in steps]
 
 
 def _create_maintenance_loops(node: Node) -> list[Loop]:
     """Return an aggregator's loops whose work grows with the fleet."""
 
-    may_maintain = functools.partial(_may_maintain, node)
+    may_maintain = functools.partial(conditions.may_maintain, node)
 
     def may_repair() -> bool:
         # The node is not ready until this repair has ended, so it is not deferred.
         is_urgent = replication.replicator.replica.get_repair_reason() is not None
-        return _is_following(node) if is_urgent else may_maintain()
+        return conditions.is_following(node) if is_urgent else may_maintain()
 
     replication = node.replication
-    recorder = OutcomeRecorder(
-        replication.follower,
-        node.rounds.results,
-        node.views.tables,
-        functools.partial(node.rounds.owners.is_first_aggregator, node.bundle.config.node.name),
-    )
     return [
-        run_periodically(recorder.record_outcomes, 0.1, may_maintain),
         run_periodically(replication.checkpointer.maintain_log, 1.0, may_maintain),
         run_periodically(replication.repairer.repair, 2.0, may_repair),
     ]
-
-
-def _is_following(node: Node) -> bool:
-    replication = node.replication
-    return replication.follower.failure is None and replication.role.get_waiting_reason() is None
-
-
-def _may_maintain(node: Node) -> bool:
-    """During a delivery, maintenance would compete with the blends for the GIL."""
-    return _is_following(node) and not node.sites.lifecycle.should_defer_maintenance()
 
 
 def _may_delete(node: Node) -> bool:
     """Once an old disk is admitted, its expired segments must make room for the backfill."""
     replication = node.replication
     is_admitted = replication.role.get_disk_id() is not None
-    return _is_following(node) or (is_admitted and replication.follower.failure is None)
-
-
-def _may_prefetch(node: Node) -> bool:
-    """After a restart, the aggregators first serve the round whose blends sites wait for."""
-    return _is_following(node) and (
-        not node.rounds.scheduler.is_recovering() or node.sites.lifecycle.is_close_near()
-    )
+    return conditions.is_following(node) or (is_admitted and replication.follower.failure is None)
 
 
 async def _delete_expired_segments(node: Node) -> None:

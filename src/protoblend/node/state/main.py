@@ -44,7 +44,7 @@ def run_node(directory: Path) -> NoReturn:
     bundle = resolve_listen_host(bundle)
     configure_process()
     aiofastnet.patch_loop(uvloop.new_event_loop()).run_until_complete(_serve_node(bundle))
-    # Whatever was acknowledged is on disk, so nothing is gained by waiting for compute threads.
+    # Whatever was acknowledged is on disk, so nothing is gained by waiting for other threads.
     logging.shutdown()
     os._exit(0)
 
@@ -80,8 +80,7 @@ async def _serve_node(bundle: NodeBundle) -> None:
         ]
         logger.info("listening at %s", bundle.config.node.url)
         async with asyncio.TaskGroup() as group:
-            kernel_check = node.rounds.kernel_check.verify_kernel()
-            tasks = [group.create_task(loop) for loop in (*loops, kernel_check)]
+            tasks = [group.create_task(loop) for loop in loops]
             await stop_event.wait()
             logger.info("stopping")
             await node.sites.lifecycle.drain_sites()

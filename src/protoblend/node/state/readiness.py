@@ -1,11 +1,8 @@
 """Decides whether this node can serve, for `/readyz` and for its heartbeats."""
 
-import asyncio
-import logging
 import os
 import time
 
-from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, verify_version_once
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.membership.heartbeats import Heartbeat
 from protoblend.control.membership.roles import Role
@@ -15,44 +12,11 @@ from protoblend.ingest.storage.client import StorageClient
 from protoblend.node.state.front_ends import FrontEndPool
 from protoblend.protocol.admin import NodeAddress
 from protoblend.replication.replica import Replica
-from protoblend.rounds.scheduler import Scheduler
+from protoblend.rounds.compute_client import ComputeClient
 
-logger = logging.getLogger(__name__)
-
-_MAX_KERNEL_RETRY_SECONDS = 300
 # After this long, `/readyz` no longer waits for a repair, although the status does. The node serves
 # meanwhile, and a load balancer must not lose every node after a power failure.
 _MAX_REPAIR_WAIT_SECONDS = 5.0
-
-
-class KernelCheck:
-    """Until its kernel passes this check, a node stores and votes, but never computes."""
-
-    def __init__(self) -> None:
-        self.is_verified = asyncio.Event()
-        self.unready_reason: str | None = "compiling and checking the aggregation kernel"
-        self._has_failed = False
-
-    def get_failure(self) -> str | None:
-        """Return why the last check failed, or None if it passed or the first is running."""
-        return self.unready_reason if self._has_failed else None
-
-    async def verify_kernel(self) -> None:
-        """Compare the kernel's output with the golden digest, and retry until they match."""
-        delay_seconds = 1
-        while True:
-            try:
-                # An earlier version is checked before its first round is prepared.
-                await asyncio.to_thread(verify_version_once, NEWEST_VERSIONS.algorithm_version)
-                self.unready_reason = None
-                self.is_verified.set()
-                return
-            except Exception as error:
-                self.unready_reason = f"this node refuses to compute: {str(error) or repr(error)}"
-                self._has_failed = True
-                logger.exception(self.unready_reason)
-            await asyncio.sleep(delay_seconds)
-            delay_seconds = min(2 * delay_seconds, _MAX_KERNEL_RETRY_SECONDS)
 
 
 class Readiness:
@@ -62,8 +26,7 @@ class Readiness:
         role: Role,
         follower: LogFollower,
         replica: Replica,
-        kernel_check: KernelCheck,
-        scheduler: Scheduler,
+        compute: ComputeClient,
         front_ends: FrontEndPool,
         storage: StorageClient,
     ) -> None:
@@ -71,8 +34,7 @@ class Readiness:
         self._role = role
         self._follower = follower
         self._replica = replica
-        self._kernel_check = kernel_check
-        self._scheduler = scheduler
+        self._compute = compute
         self._front_ends = front_ends
         self._storage = storage
         self._repair_deadline: float | None = None
@@ -100,7 +62,7 @@ class Readiness:
             is_serving=self._get_serving_failure() is None,
             detail=reason or (f"serving, but {disk_failure}" if disk_failure else "serving"),
             unix_time=time.time(),
-            computed_round=self._scheduler.computed_round,
+            computed_round=self._compute.computed_round,
             is_etcd_leader=self._role.is_etcd_leader(),
             is_member_unverified=self._role.is_member_unverified(),
             disk=self._role.get_disk_report(),
@@ -113,14 +75,10 @@ class Readiness:
         return self._replica.get_repair_reason() if is_replica else None
 
     def _get_serving_failure(self) -> str | None:
-        if reason := (
+        return (
             self._role.get_waiting_reason()
             or self._follower.failure
-            or self._kernel_check.unready_reason
             or get_upgrade_reason(self._follower.state)
-        ):
-            return reason
-        version = self._follower.state.open_round.record.algorithm_version
-        if version not in SUPPORTED_ALGORITHM_VERSIONS:
-            return f"this node lacks algorithm version {version}; upgrade it"
-        return self._scheduler.get_kernel_failure() or self._front_ends.get_unready_reason()
+            or self._compute.get_unready_reason()
+            or self._front_ends.get_unready_reason()
+        )

@@ -12,10 +12,9 @@ from protoblend.node.state.wiring import Node
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_HEAD_SIZE_BYTES, MAX_WAIT_SECONDS
 from protoblend.reporting.cache_file import CacheFile
 from protoblend.reporting.dashboard.activity import ACTIVITY_FILE, Activity, SavedActivity
-from protoblend.reporting.dashboard.fleet import Fleet
-from protoblend.reporting.dashboard.idle_runner import IdleRunner
 from protoblend.reporting.explanation import SiteExplainer
 from protoblend.reporting.gauges import NodeCollector, RoundCollector
+from protoblend.reporting.live_nodes import LiveNodes
 from protoblend.reporting.report.gauges import OutcomeCollector
 from protoblend.reporting.status import StatusReader
 from protoblend.routes.admin_access import AccessRoutes
@@ -42,42 +41,31 @@ _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 
 async def start_servers(node: Node, tls: NodeTls) -> Activity:
     """Start the servers, and return the counts that the caller must maintain."""
-    config, replication, rounds, views = (
-        node.bundle.config,
-        node.replication,
-        node.rounds,
-        node.views,
-    )
+    config, replication, rounds = node.bundle.config, node.replication, node.rounds
     follower, heartbeats, clock = replication.follower, replication.heartbeats, rounds.clock
-    is_kernel_verified = rounds.kernel_check.is_verified
+    compute = rounds.compute
     replica, registry = replication.replicator.replica, node.metrics.registry
     status = StatusReader(
         config, follower, heartbeats, replication.role, node.readiness.create_heartbeat, tls
     )
     registry.register(
-        NodeCollector(
-            node.bundle, status, replication.role, replica, replication.repairer, is_kernel_verified
-        )
+        NodeCollector(node.bundle, status, replication.role, replica, replication.repairer, compute)
     )
-    registry.register(RoundCollector(follower, clock, rounds.scheduler))
+    registry.register(RoundCollector(follower, clock, compute))
     activity = Activity(
         status,
-        views.live_nodes,
+        LiveNodes(replication.client, heartbeats.list_live_nodes),
         follower,
         clock,
-        rounds.scheduler,
+        compute,
         replica.store,
         node.metrics,
         CacheFile(node.bundle.data_directory / ACTIVITY_FILE, SavedActivity),
     )
-    runner = IdleRunner(follower, rounds.results, clock, is_kernel_verified)
-    fleet = Fleet(follower, rounds.results, views.tables, runner, views.live_nodes)
-    explainer = SiteExplainer(follower, replication.archive, replication.reader, rounds.results)
+    explainer = SiteExplainer(follower, replication.archive, replication.reader, compute)
     report_problems = create_problem_reporter(node.metrics.refusals)
 
-    node_routes = create_node_routes(
-        node.bundle, follower, replica, heartbeats, rounds.blends, activity, fleet, views.summarizer
-    )
+    node_routes = create_node_routes(node.bundle, follower, replica, heartbeats, activity, compute)
     server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
     host = await choose_listen_host(config)
     node_socket = await bind_socket(host, config.node.peer_port)
@@ -109,13 +97,11 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
             replication.checkpointer,
         ),
         InventoryRoutes(follower, node.access.issuer, replication.checkpointer, explainer),
-        RoundRoutes(
-            follower, clock, replication.archive, replication.reader, rounds.results, committer
-        ),
-        SiteHealthRoutes(follower, views.tables, fleet),
+        RoundRoutes(follower, clock, replication.archive, replication.reader, compute, committer),
+        SiteHealthRoutes(compute),
         SpaceRoutes(follower, committer),
         JoinRoutes(follower, node.access.issuer, replication.checkpointer),
-        DashboardRoutes(follower, heartbeats, activity, fleet, views.tables),
+        DashboardRoutes(follower, heartbeats, activity, compute),
     )
     api_server = await _create_server([*api_routes, *page_routes], [report_problems])
     api_socket = socket.socket(socket.AF_UNIX)

@@ -21,15 +21,15 @@ from protoblend.control.membership.heartbeats import FailureDetector, Heartbeat
 from protoblend.control.membership.roles import AggregatorRole, EmbeddedRole, Role, WorkerRole
 from protoblend.control.membership.upgrades import Upgrader
 from protoblend.control.state.commands import FEATURE_LEVEL_0_4_0
-from protoblend.delivery.blend_source import BlendSource
-from protoblend.delivery.long_poll import Delivery
+from protoblend.delivery.poll_checks import PollChecker
+from protoblend.delivery.relay import DeliveryRelay
 from protoblend.ingest.batcher import UploadBatcher
 from protoblend.ingest.storage.client import StorageClient
 from protoblend.ingest.uploads import Ingest
 from protoblend.node.state.dispatcher import Dispatcher
 from protoblend.node.state.front_ends import FrontEndPool
 from protoblend.node.state.lifecycle import SiteLifecycle
-from protoblend.node.state.readiness import KernelCheck, Readiness
+from protoblend.node.state.readiness import Readiness
 from protoblend.replication.disk import create_disk
 from protoblend.replication.http_client import HttpClient
 from protoblend.replication.node_client import NodeClient
@@ -37,28 +37,14 @@ from protoblend.replication.quorum import WriteToQuorum
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier
-from protoblend.reporting.absent_sites import ABSENT_SITES_FILE, AbsentSites
 from protoblend.reporting.cache_file import CacheFile
-from protoblend.reporting.live_nodes import LiveNodes
-from protoblend.reporting.summaries import Summarizer
-from protoblend.reporting.table_loader import TableLoader
 from protoblend.rounds.clock import ROUND_TIMER_FILE, RoundClock, RoundTimer
-from protoblend.rounds.inputs import RoundInputs
+from protoblend.rounds.compute_client import ComputeClient
 from protoblend.rounds.owners import Owners
-from protoblend.rounds.pool import ComputePool
-from protoblend.rounds.recomputer import BlendRecomputer
-from protoblend.rounds.results import RoundResults
-from protoblend.rounds.scheduler import Scheduler
-from protoblend.rounds.upload_cache import UploadCache
-from protoblend.runtime.cpus import get_cpu_count
 from protoblend.serving.access.authentication import Authenticator
 from protoblend.serving.access.bundle_secrets import BundleSecrets
 from protoblend.serving.access.issuer import Issuer
 from protoblend.serving.metrics import Metrics
-from protoblend.storage.blend_cache import AsyncBlendCache, BlendCache
-
-_LIVE_ROUND_NICENESS = 1
-_OLD_ROUND_NICENESS = 8
 
 
 @dataclass(frozen=True)
@@ -84,11 +70,7 @@ class Rounds:
 
     clock: RoundClock
     owners: Owners
-    kernel_check: KernelCheck
-    inputs: RoundInputs
-    scheduler: Scheduler
-    results: RoundResults
-    blends: BlendSource
+    compute: ComputeClient
 
 
 @dataclass(frozen=True)
@@ -103,18 +85,9 @@ class Access:
 class SiteService:
     """Takes the sites' uploads and delivers their blends."""
 
-    delivery: Delivery
+    delivery: DeliveryRelay
     front_ends: FrontEndPool
     lifecycle: SiteLifecycle
-
-
-@dataclass(frozen=True)
-class Views:
-    """The site summaries that the report and the dashboard share."""
-
-    live_nodes: LiveNodes
-    summarizer: Summarizer
-    tables: TableLoader
 
 
 @dataclass(frozen=True)
@@ -125,7 +98,6 @@ class Node:
     rounds: Rounds
     access: Access
     sites: SiteService
-    views: Views
     readiness: Readiness
 
 
@@ -143,20 +115,18 @@ def create_node(bundle: NodeBundle, http_client: HttpClient, tls: NodeTls) -> No
     metrics = Metrics()
     replication = _create_replication(bundle, http_client, create_heartbeat, is_first_aggregator)
     access = _create_access(bundle, replication)
-    rounds = _create_rounds(bundle, metrics, replication, create_heartbeat)
+    rounds = _create_rounds(bundle, metrics, replication)
     sites = _create_site_service(bundle, metrics, replication, rounds, access.authenticator)
-    views = _create_views(bundle, replication, rounds.results)
     readiness = Readiness(
         bundle.config.node,
         replication.role,
         replication.follower,
         replication.replicator.replica,
-        rounds.kernel_check,
-        rounds.scheduler,
+        rounds.compute,
         sites.front_ends,
         replication.storage,
     )
-    return Node(bundle, metrics, replication, rounds, access, sites, views, readiness)
+    return Node(bundle, metrics, replication, rounds, access, sites, readiness)
 
 
 def _create_replication(
@@ -245,47 +215,13 @@ def _create_access(bundle: NodeBundle, replication: Replication) -> Access:
     return Access(authenticator, Issuer(secrets, follower, authenticator))
 
 
-def _create_rounds(
-    bundle: NodeBundle,
-    metrics: Metrics,
-    replication: Replication,
-    create_heartbeat: Callable[[], Heartbeat],
-) -> Rounds:
-    name, follower = bundle.config.node.name, replication.follower
+def _create_rounds(bundle: NodeBundle, metrics: Metrics, replication: Replication) -> Rounds:
+    follower = replication.follower
     timer_file = CacheFile(bundle.data_directory / ROUND_TIMER_FILE, RoundTimer)
     clock = RoundClock(
         follower, replication.heartbeats, timer_file.read_content(), timer_file.start_write
     )
-    owners = Owners(replication.heartbeats, create_heartbeat)
-    kernel_check = KernelCheck()
-    thread_count = bundle.config.compute_thread_count or get_cpu_count()
-    live_pool = ComputePool(
-        thread_count, _LIVE_ROUND_NICENESS, kernel_check.is_verified, kernel_check.get_failure
-    )
-    old_pool = ComputePool(
-        thread_count, _OLD_ROUND_NICENESS, kernel_check.is_verified, kernel_check.get_failure
-    )
-
-    def get_round_identity(round_number: int) -> str | None:
-        """A cluster that is founded again keeps its identifier, but not its closing times."""
-        state = follower.current_state
-        closed = None if state is None else state.closed_rounds.get(round_number)
-        return None if closed is None else f"{bundle.config.cluster_id} {closed.closed_at!r}"
-
-    cache_path = bundle.data_directory / "blend-cache.sqlite"
-    cache = AsyncBlendCache(BlendCache(cache_path, get_round_identity))
-    inputs = RoundInputs(
-        follower,
-        replication.archive,
-        UploadCache(replication.reader),
-        functools.partial(owners.rank_shards, name),
-        clock.get_seconds_until_close,
-    )
-    scheduler = Scheduler(name, follower, inputs, owners, live_pool, metrics)
-    recomputer = BlendRecomputer(follower, inputs, old_pool, cache)
-    results = RoundResults(scheduler, recomputer, inputs)
-    blends = BlendSource(name, follower, scheduler, recomputer, owners, cache, replication.client)
-    return Rounds(clock, owners, kernel_check, inputs, scheduler, results, blends)
+    return Rounds(clock, Owners(), ComputeClient(bundle, follower, replication.reader, metrics))
 
 
 def _create_site_service(
@@ -298,16 +234,14 @@ def _create_site_service(
     follower, clock, owners = replication.follower, rounds.clock, rounds.owners
     batcher = UploadBatcher(follower, replication.replicator, lambda: len(owners.serving_nodes) - 1)
     ingest = Ingest(follower, replication.archive, replication.reader, batcher, clock, metrics)
-    poll_limit_seconds = bundle.config.poll_limit_seconds
-    delivery = Delivery(
-        follower, authenticator, rounds.blends, owners, clock, metrics, poll_limit_seconds
-    )
-    dispatcher = Dispatcher(authenticator, follower, clock, owners, ingest, delivery)
-    front_ends = FrontEndPool(bundle, dispatcher.handle_call, metrics)
+    checker = PollChecker(follower, authenticator, clock, rounds.compute)
+    delivery = DeliveryRelay(follower, checker, rounds.compute, owners, clock, metrics)
+    dispatcher = Dispatcher(authenticator, follower, clock, owners, ingest)
+    front_ends = FrontEndPool(bundle, dispatcher.handle_call, delivery, metrics)
     lifecycle = SiteLifecycle(
         front_ends,
         follower,
-        rounds.scheduler,
+        rounds.compute,
         delivery,
         replication.role,
         replication.heartbeats,
@@ -315,11 +249,3 @@ def _create_site_service(
         clock,
     )
     return SiteService(delivery, front_ends, lifecycle)
-
-
-def _create_views(bundle: NodeBundle, replication: Replication, results: RoundResults) -> Views:
-    live_nodes = LiveNodes(replication.client, replication.heartbeats.list_live_nodes)
-    summarizer = Summarizer(results, live_nodes)
-    file = CacheFile(bundle.data_directory / ABSENT_SITES_FILE, AbsentSites)
-    tables = TableLoader(replication.follower, results, summarizer, file)
-    return Views(live_nodes, summarizer, tables)

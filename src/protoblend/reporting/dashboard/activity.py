@@ -20,7 +20,7 @@ from protoblend.reporting.dashboard.messages import NodeLoad, Overview, RoundLat
 from protoblend.reporting.live_nodes import LiveNodes
 from protoblend.reporting.status import StatusReader, list_round_summaries
 from protoblend.rounds.clock import RoundClock
-from protoblend.rounds.scheduler import Scheduler
+from protoblend.rounds.compute_client import ComputeClient
 from protoblend.runtime.tasks import run_periodically
 from protoblend.serving.metrics import RECENT_ROUND_COUNT, Metrics
 from protoblend.storage.segments import SegmentStore
@@ -61,7 +61,7 @@ class Activity:
         live_nodes: LiveNodes,
         follower: LogFollower,
         clock: RoundClock,
-        scheduler: Scheduler,
+        compute: ComputeClient,
         store: SegmentStore,
         metrics: Metrics,
         file: CacheFile[SavedActivity],
@@ -70,7 +70,7 @@ class Activity:
         self._live_nodes = live_nodes
         self._follower = follower
         self._clock = clock
-        self._scheduler = scheduler
+        self._compute = compute
         self._store = store
         self._metrics = metrics
         self._samples = collections.deque([self._read_counters()], _WINDOW_SAMPLE_COUNT)
@@ -127,7 +127,7 @@ class Activity:
             dict(self._metrics.latency_counts_by_round),
             NodeLoad(
                 uploads.total(),
-                self._scheduler.computed_round,
+                self._compute.computed_round,
                 self._store.get_free_bytes(),
                 time.monotonic() - self._start_time,
             ),

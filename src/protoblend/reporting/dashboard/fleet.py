@@ -8,7 +8,6 @@ import asyncio
 import time
 from typing import NamedTuple
 
-from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.machine import ClusterState
 from protoblend.reporting.dashboard.heat_map import HeatMapBuilder
 from protoblend.reporting.dashboard.idle_runner import IdleRunner
@@ -25,6 +24,7 @@ from protoblend.reporting.live_nodes import LiveNodes
 from protoblend.reporting.site_table import SiteTable
 from protoblend.reporting.table_loader import TableLoader
 from protoblend.rounds.results import RoundResults
+from protoblend.rounds.state_copy import StateCopy
 from protoblend.runtime.tasks import spawn_task
 
 _NODE_TIMEOUT_SECONDS = 30.0
@@ -51,14 +51,14 @@ class _View(NamedTuple):
 class Fleet:
     def __init__(
         self,
-        follower: LogFollower,
+        copy: StateCopy,
         results: RoundResults,
         tables: TableLoader,
         runner: IdleRunner,
         live_nodes: LiveNodes,
     ) -> None:
         self.measurer = SiteMeasurer(results, runner)
-        self._follower = follower
+        self._copy = copy
         self._results = results
         self._tables = tables
         self._runner = runner
@@ -94,7 +94,7 @@ class Fleet:
 
     async def _refresh_view(self) -> ClusterState:
         """Start a build if the view is out of date, wait briefly for it, and return the state."""
-        state = await self._follower.synchronize()
+        state = self._copy.state
         # A build that is running may have started from an earlier state.
         await self._wait_for_build()
         view, round_number = self._view, state.newest_closed_round or 0
@@ -106,7 +106,7 @@ class Fleet:
             self._build_task = spawn_task(self._build_view(round_number, state.registry_version))
             self._build_start_time = time.monotonic()
             await self._wait_for_build()
-        return self._follower.state
+        return self._copy.state
 
     async def _wait_for_build(self) -> None:
         wait_seconds = self._build_start_time + _BUILD_WAIT_SECONDS - time.monotonic()

@@ -7,11 +7,10 @@ import asyncio
 from collections.abc import Callable
 from typing import TypeVar, TypeVarTuple
 
-from protoblend.control.consensus.follower import LogFollower
 from protoblend.protocol.errors import UnavailableError
-from protoblend.rounds.clock import RoundClock
 from protoblend.rounds.pool import ComputePool
 from protoblend.rounds.results import RoundResults
+from protoblend.rounds.state_copy import StateCopy
 
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
@@ -25,14 +24,12 @@ _POLL_INTERVAL_SECONDS = 0.1
 class IdleRunner:
     def __init__(
         self,
-        follower: LogFollower,
+        copy: StateCopy,
         results: RoundResults,
-        clock: RoundClock,
         is_kernel_verified: asyncio.Event,
     ) -> None:
-        self._follower = follower
+        self._copy = copy
         self._results = results
-        self._clock = clock
         self._pool = ComputePool(1, _NICENESS, is_kernel_verified)
 
     async def run_step(
@@ -43,16 +40,16 @@ class IdleRunner:
 
     async def wait_until_idle(self, round_number: int) -> None:
         """Return once this node has nothing to compute. Raises `UnavailableError`."""
-        while not self._results.is_idle(round_number) or self._is_near_close(round_number):
-            if self._follower.state.newest_closed_round != round_number:
+        while not self._results.is_idle(round_number) or self._is_near_close():
+            if self._copy.state.newest_closed_round != round_number:
                 raise UnavailableError(f"round {round_number} is not the newest closed round")
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
-    def _is_near_close(self, round_number: int) -> bool:
-        clock, record = self._clock, self._follower.state.open_round.record
+    def _is_near_close(self) -> bool:
+        record = self._copy.state.open_round.record
         margin_seconds = min(_CLOSE_MARGIN_SECONDS, record.duration_seconds / 10)
         # Zero seconds remain throughout an outage, when the view must still be built.
         return (
-            0 < clock.get_seconds_until_close() < margin_seconds
-            or abs(clock.get_seconds_since_close(round_number)) < margin_seconds
+            0 < self._copy.get_seconds_until_close() < margin_seconds
+            or abs(self._copy.get_seconds_since_close()) < margin_seconds
         )

@@ -57,9 +57,13 @@ class SiteMeasurer:
                 round_number, self._reuse_measures, round_number, index, is_own
             )
             self._sites = sites
-            blends = self._results.get_computed_blends(round_number)
             async for uploads in self._results.iterate_uploads(index, outdated_rows):
                 async for batch in iterate_batches(uploads.items(), _SITES_PER_STEP):
+                    blends = {
+                        site_id: blend
+                        for site_id, _ in batch
+                        if (blend := self._results.find_computed_blend(round_number, site_id))
+                    }
                     await self._runner.run_step(
                         round_number, _measure_batch, round_number, sites, dict(batch), blends
                     )

@@ -10,7 +10,6 @@ from collections.abc import Callable
 
 import msgspec
 
-from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.commands import FEATURE_LEVEL_0_3_1, FEATURE_LEVEL_0_4_0, RecordReport
 from protoblend.control.state.outcomes import Period, Shortlists
 from protoblend.protocol.errors import ProblemError
@@ -20,6 +19,7 @@ from protoblend.reporting.report.tallies import build_period, group_sites
 from protoblend.reporting.site_table import SiteTable
 from protoblend.reporting.table_loader import TableLoader
 from protoblend.rounds.results import RoundResults
+from protoblend.rounds.state_copy import StateCopy
 
 # A round before the newest is indexed again, so a longer backlog is skipped.
 _MAX_BACKLOG_ROUND_COUNT = 16
@@ -31,19 +31,19 @@ _MAX_DELAY_SECONDS = 60.0
 class OutcomeRecorder:
     def __init__(
         self,
-        follower: LogFollower,
+        copy: StateCopy,
         results: RoundResults,
         tables: TableLoader,
         is_responsible: Callable[[], bool],
     ) -> None:
-        self._follower = follower
+        self._copy = copy
         self._results = results
         self._tables = tables
         self._is_responsible = is_responsible
         self._previous_table: SiteTable | None = None
 
     async def record_outcomes(self) -> None:
-        state = self._follower.state
+        state = self._copy.state
         if state.feature_level < FEATURE_LEVEL_0_3_1 or not self._is_responsible():
             return
         first_round = max(state.outcomes.newest_round + 1, state.oldest_upload_round)
@@ -55,10 +55,10 @@ class OutcomeRecorder:
                     delay_seconds = closed.site_count * _DELAY_SECONDS_PER_SITE
                     await asyncio.sleep(min(delay_seconds, limit_seconds, _MAX_DELAY_SECONDS))
                 command = await self.create_command(number, closed.closed_at)
-                await self._follower.submit_or_raise(command)
+                await self._copy.submit_or_raise(command)
 
     async def create_command(self, round_number: int, closed_at: float) -> RecordReport:
-        state, previous = self._follower.state, self._previous_table
+        state, previous = self._copy.state, self._previous_table
         stored = state.outcomes.get_shortlists()
         period = state.outcomes.rounds[-1] if state.outcomes.rounds else None
         revision = state.change_revisions.current

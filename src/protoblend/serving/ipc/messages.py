@@ -5,7 +5,6 @@ They are never stored or sent to another node, so they have no format version.
 
 import msgspec
 
-from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.messages import CurrentRound
 
@@ -96,22 +95,13 @@ class GetReceipt(_Message):
     sequence: int
 
 
-class GetBlend(_Message):
-    """Answered by `BlendReply`."""
-
-    after: int
-    wait_seconds: float
-    # The round of the receipt whose blend the site waits for, or 0 if it names none.
-    receipt_round: int = 0
-
-
 class Refuse(_Message):
     """An invalid request. Answered by `failure`, unless authentication fails first."""
 
     failure: Failure
 
 
-Query = GetRound | ProbeUpload | PutUpload | PutDigest | GetReceipt | GetBlend | Refuse
+Query = GetRound | ProbeUpload | PutUpload | PutDigest | GetReceipt | Refuse
 
 
 class Call(_Message):
@@ -161,26 +151,12 @@ class ReceiptReply(_Message):
     is_new: bool
 
 
-class BlendReply(_Message):
-    # None if the site has no newer blend.
-    blend: Blend | None
-    owners: str
-    # Whether `blend` omits fleet deviations that equal the last ones sent on the channel.
-    repeats_deviations: bool = False
-
-
-Reply = RoundReply | ContentRequest | ReceiptReply | BlendReply | Failure
+Reply = RoundReply | ContentRequest | ReceiptReply | Failure
 
 
 class Response(_Message):
     call_id: int
     reply: Reply
-
-
-class TokenConfirmation(_Message):
-    """The call has a valid token, and waits. Its `Response` may take minutes."""
-
-    call_id: int
 
 
 class Status(_Message):
@@ -203,10 +179,12 @@ class Status(_Message):
 
 
 FrontEndMessage = Call | Cancellation | FrontEndReport
-StateMessage = Response | TokenConfirmation | Status
+StateMessage = Response | Status
 
 
 class FrontEndSettings(msgspec.Struct):
     listener_descriptor: int
+    # Of the connection for the messages of `delivery/messages.py`.
+    poll_descriptor: int
     # The abstract Unix socket on which the state process serves the other routes.
     api_socket_name: str

@@ -1,7 +1,6 @@
 import time
 from unittest.mock import Mock
 
-from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS
 from protoblend.control.state.commands import FEATURE_LEVEL
 from protoblend.node.state.readiness import Readiness
 
@@ -10,15 +9,13 @@ def test_a_long_repair_shows_in_the_status_but_not_to_a_load_balancer(monkeypatc
     role = Mock(**dict.fromkeys(["get_waiting_reason", "get_commit_failure"], lambda: None))
     role.list_aggregators.return_value = ["a", "b", "c"]
     follower = Mock(failure=None, state=Mock(feature_level=FEATURE_LEVEL))
-    follower.state.open_round.record.algorithm_version = max(SUPPORTED_ALGORITHM_VERSIONS)
     replica = Mock(failure=None, get_repair_reason=lambda: "repairing")
     readiness = Readiness(
         Mock(role="aggregator"),
         role,
         follower,
         replica,
-        Mock(unready_reason=None),
-        Mock(get_kernel_failure=lambda: None),
+        Mock(get_unready_reason=lambda: None),
         Mock(get_unready_reason=lambda: None),
         Mock(get_unready_reason=lambda: None),
     )

@@ -25,9 +25,7 @@ async def test_each_request_measures_a_bounded_number_of_sites_and_changed_ones_
     cluster = MemoryCluster()
     cluster.enroll_sites([*uploads, "silent"])
     node = cluster.start_node(~NO_SHARDS)
-    node.results.get_computed_blends = lambda _: dict.fromkeys(
-        uploads, SimpleNamespace(classes=(5,))
-    )
+    node.results.find_computed_blend = lambda *_: SimpleNamespace(classes=(5,))
     site_measurer = measurer.SiteMeasurer(node.results, ImmediateRunner())
 
     async def read_suspects(number):

@@ -1,0 +1,88 @@
+"""The messages about long polls between a front end and its state process.
+
+They are never stored or sent to another node, so they have no format version.
+"""
+
+import msgspec
+
+from protoblend.protocol.blends import Blend
+from protoblend.rounds.board import BoardStatus
+from protoblend.rounds.messages import Call, FailRequests, FindBlend, RequestBlends
+from protoblend.rounds.owners import NodeProgress
+from protoblend.serving.ipc.messages import Failure
+
+
+class CheckPolls(Call):
+    """Answered by `PollChecks`, after a read of the log that begins after this arrives."""
+
+    batch_id: int
+    # Whether the read can wait for the follower's next one, because no blend is due.
+    is_lazy: bool
+    # The Authorization header, the site in the path, and whether it counts toward the rate limit.
+    polls: list[tuple[str, str, bool]]
+
+
+class SiteRounds(Call, gc=False):
+    # The latest closed round that the site took part in, or 0.
+    latest_round: int
+    has_open_receipt: bool
+
+
+class CheckedState(msgspec.Struct, frozen=True):
+    open_round: int = 0
+    oldest_upload_round: int = 0
+    # A restore or a withdrawal may have dropped the uploads of earlier rounds.
+    first_kept_round: int = 0
+    # The first round whose blends are still to come. Their latency is measured.
+    pending_round: int = 0
+    # See `DeliveryStatus`.
+    registry_version: int = 0
+
+
+class PollChecks(Call):
+    batch_id: int
+    state: CheckedState
+    # Why the node follows the log no longer, so that no poll may wait.
+    log_failure: str | None
+    results: list[SiteRounds | Failure]
+
+
+class DeliveryStatus(Call):
+    """From the state process, after each change."""
+
+    # 0 while the node does not follow the log.
+    open_round: int = 0
+    # Rises with every command of an operator. A token must have been checked at the current one.
+    registry_version: int = 0
+    # See `ComputeStatus`.
+    started_round: int = 0
+    boards: tuple[BoardStatus, ...] = ()
+    nodes: tuple[NodeProgress, ...] = ()
+
+
+class FoundBlend(Call):
+    request: FindBlend
+    outcome: Blend | None
+    failure: Failure | None
+
+
+class RefusePolls(Call):
+    """Sends this fraction of the polls that wait for a close to other nodes, up to `max_count`."""
+
+    fraction: float
+    max_count: int
+    reason: str
+
+
+class CountBlends(Call):
+    """From a front end, after it has sent blends."""
+
+    sent_count: int
+    # By round, those whose sites were waiting before the blends were ready.
+    awaited_counts: dict[int, int]
+    # Whether blends are ready faster than the front end can send them.
+    has_backlog: bool
+
+
+FrontEndMessage = CheckPolls | RequestBlends | FindBlend | CountBlends
+StateMessage = PollChecks | DeliveryStatus | FoundBlend | FailRequests | RefusePolls

@@ -1,0 +1,1 @@
+"""The compute process: its entry point, and the wiring of its components."""

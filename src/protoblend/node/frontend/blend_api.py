@@ -1,0 +1,85 @@
+"""`GET /v1/sites/{site_id}/blend`: connects a front end's requests with its long polls."""
+
+import functools
+
+from protoblend.delivery import messages
+from protoblend.delivery.held_requests import FetchAdmission
+from protoblend.delivery.long_poll import LongPolls, Poll
+from protoblend.node.frontend.state_client import UNRESPONSIVE_REASON, StateClient
+from protoblend.protocol.blends import Blend, encode_blend
+from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.messages import OWNERS_HEADER
+from protoblend.serving.http.connection import Request
+from protoblend.serving.http.responses import choose_media_type
+from protoblend.serving.ipc.channel import Channel
+from protoblend.serving.ipc.messages import Failure
+
+
+class BlendApi:
+    def __init__(self, state: StateClient, poll_limit_seconds: float) -> None:
+        self.state = state
+        self.fetches = FetchAdmission()
+        self.channel: Channel[messages.FrontEndMessage, messages.StateMessage] = Channel(
+            messages.StateMessage, lambda message: self._polls.handle_message(message)
+        )
+        self._polls = LongPolls(self.channel.send_message)
+        self._poll_limit_seconds = poll_limit_seconds
+
+    def start_poll(
+        self, request: Request, site_id: str, after: int, wait_seconds: float, receipt_round: int
+    ) -> None:
+        """Answer with the blend of the site's latest closed round, once that is above `after`."""
+        authorization = request.get_header(b"authorization")
+        wait_seconds = min(wait_seconds, self._poll_limit_seconds)
+        poll = _HttpPoll(site_id, authorization, after, wait_seconds, receipt_round)
+        poll.api, poll.request = self, request
+        if not wait_seconds:
+            self.fetches.start_fetch(request, functools.partial(self._polls.fail_poll, poll))
+        request.on_abort = functools.partial(self._abort_poll, poll)
+        self._polls.start_poll(poll, is_trusted=request.connection.is_trusted)
+
+    def maintain_polls(self) -> None:
+        """Call this once in each status interval."""
+        if self.state.is_unresponsive:
+            self._polls.fail_all_polls(UNRESPONSIVE_REASON)
+        self._polls.send_lazy_checks()
+        self.fetches.refuse_slow_fetches()
+
+    def _abort_poll(self, poll: "_HttpPoll") -> None:
+        self.fetches.end_fetch(poll.request)
+        self._polls.end_poll(poll)
+
+
+class _HttpPoll(Poll):
+    __slots__ = ("api", "request")
+    api: BlendApi
+    request: Request
+
+    def accept_token(self) -> None:
+        self.api.state.record_authentication(self.request, None)
+
+    def send_refusal(self, failure: Failure) -> None:
+        self.api.fetches.end_fetch(self.request)
+        self.api.state.record_authentication(self.request, failure.code)
+        self.api.state.send_failure(self.request, failure)
+
+    def send_blend(self, blend: Blend | None, owners: str) -> None:
+        self.api.fetches.end_fetch(self.request)
+        self.api.state.run_step(self.request, _send_blend, self.request, blend, owners)
+
+    def send_error(self, error: ProblemError) -> None:
+        self.api.fetches.end_fetch(self.request)
+        self.api.state.refuse_request(self.request, error)
+
+
+def create_owner_headers(owners: str) -> dict[str, str]:
+    return {OWNERS_HEADER: owners, "Cache-Control": "no-store"}
+
+
+def _send_blend(request: Request, blend: Blend | None, owners: str) -> None:
+    headers = create_owner_headers(owners)
+    if blend is None:
+        request.send_response(204, headers)
+        return
+    media_type = headers["Content-Type"] = choose_media_type(request.get_header(b"accept"))
+    request.send_response(200, headers, encode_blend(blend, media_type))
