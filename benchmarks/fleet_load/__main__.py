@@ -53,6 +53,12 @@ def parse_arguments(words=None):
     add("--fault-round", type=int, default=1, help="the round whose close has the fault, from 1")
     add("--connections-per-site", type=int, choices=[1, 2], default=2, help="2 includes a standby")
     add("--poll-seconds", type=int, default=40, help="`wait` of a poll long before the close")
+    add(
+        "--upload-window",
+        type=float,
+        default=0.95,
+        help="the fraction of a round with a fleet's uploads; after it, nodes can compute early",
+    )
     add("--replay-fraction", type=float, default=0.02, help="duplicates and stale replays")
     add("--tls-group", default="X25519", help="the driver's key share")
     add("--front-ends", type=int, help="of each node; by default enough for one node's loss")

@@ -24,7 +24,7 @@ _BUSY_FRACTION = 0.01
 _RECONNECT_FRACTION = 0.375
 _CHANGED_FRACTIONS = {"fleet": 0.03, "new": 1, "unchanged": 0}
 # Fractions of a round. A rate's window starts after the nodes have computed the previous round.
-_FLEET_WINDOW, _RATE_WINDOW = (0, 0.95), (0.4, 0.8)
+_RATE_WINDOW = 0.4, 0.8
 _SAMPLE_INTERVAL_SECONDS = 3
 
 
@@ -103,7 +103,7 @@ class LoadTest:
     def _create_driver_options(self, start_time):
         arguments = self._arguments
         start, end = arguments.interval * np.array(
-            _FLEET_WINDOW if self._is_fleet else _RATE_WINDOW
+            (0, arguments.upload_window) if self._is_fleet else _RATE_WINDOW
         )
         self._window_seconds = end - start
         uploads_per_site = 0 if self._is_fleet else arguments.rate * (end - start) / arguments.sites
