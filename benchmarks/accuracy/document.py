@@ -30,6 +30,7 @@ PLOT_PATH = PAGE_PATH.with_name("images") / "accuracy.png"
 _METHODS = ("constant", "ridge", "none", "peer")
 _RECORDED_ROWS = ("ridge", "best local", "best central", "none", "peer", "peer, coverage")
 _SCENARIOS = ("deployment", "standard", "wrong_tags", "gain_change", "mostly_empty", "faulty")
+_ANSWERS = ("4 random", "4 answers", "4 late answers", "10 answers")
 _SEEDS = (401, 402)
 # No constant of the site model was chosen on these labels and fleets.
 _SHARING_SEED, _SHARING_FLEET_SEED = 4, 404
@@ -64,6 +65,18 @@ def measure_day_tables(options: argparse.Namespace) -> Iterator[tuple[str, str]]
     scores = measure(["random"], CONDITIONS, ["none", "peer"], whole_days.FULL_FLEET_COUNT // 2)
     figures = {name: f"{name} occupied" for name in ("none", "peer")}
     yield "conditions", _format_day_table(scores, "condition", figures)
+
+
+def measure_answer_table(options: argparse.Namespace) -> str:
+    cases = [
+        DayCase(RECORDED_SOURCE, *item) for item in itertools.product(MAIN_SCHEDULES, _ANSWERS)
+    ]
+    selection = whole_days.Selection(options.clone_directory, seed=_SHARING_SEED)
+    scores = whole_days.measure_days(cases, selection, ["none", "peer"], options.processes)
+    means = {name: average_figures(scores, labelling=name) for name in _ANSWERS}
+    names = [f"{method} {rows}" for rows in ("occupied", "empty") for method in ("none", "peer")]
+    columns = {name: {key: mean[name] for key, mean in means.items()} for name in names}
+    return format_table("Labels", columns, _ANSWERS)
 
 
 def _format_day_table(scores: list[SiteScore], field: str, figures: dict[str, str]) -> str:
@@ -143,13 +156,15 @@ def main() -> None:
     parser.add_argument("clone_directory", type=Path, help="a clone of the Wi-CaL repository")
     parser.add_argument("--cache", type=Path, default=recordings.DEFAULT_CACHE_DIRECTORY)
     parser.add_argument("--processes", type=int, default=get_cpu_count())
-    parts = ("days", "sharing", "recorded", "generated", "statistics")
+    parts = ("days", "answers", "sharing", "recorded", "generated", "statistics")
     parser.add_argument("--parts", nargs="+", choices=parts, default=parts)
     options = parser.parse_args()
     with threadpool_limits(1):
         if "days" in options.parts:
             for name, table in measure_day_tables(options):
                 write_table(name, table)
+        if "answers" in options.parts:
+            write_table("answers", measure_answer_table(options))
         if "sharing" in options.parts:
             with tempfile.TemporaryDirectory() as directory:
                 arguments = options.clone_directory, options.processes, Path(directory)

@@ -37,10 +37,11 @@ from protoblend.site.encoder import create_encoder
 from protoblend.site.model.estimator import SiteModel
 
 DEFAULT_CACHE_DIRECTORY = Path(__file__).parents[2] / "build" / "accuracy" / "blends"
-LABELLINGS = ("0", "3", "10", "30", "100", "30 low")
+LABELLINGS = ("0", "3", "10", "30", "100", "30 low", "4 answers", "10 answers")
 PEER_CONDITIONS = {"same room": "plain", "other room": "other_room"}
 # With peers in the same room, these are scored again with the room's capacity, or without blends.
-_CAPACITY_LABELLINGS, _ALONE_LABELLINGS = ("10", "30", "100"), ("30", "30 low")
+_CAPACITY_LABELLINGS = "10", "30", "100", "4 answers"
+_ALONE_LABELLINGS = "30", "30 low", "4 answers"
 SCENARIO_NAMES = tuple(name for name in SCENARIOS if name != "large")
 # A count is wrong if its error exceeds this, in a room whose count never exceeds the second value.
 MAX_OK_ERROR, SMALL_ROOM_CAPACITY = 3, 10
@@ -100,13 +101,14 @@ def list_recorded_fleets(
         arguments = case, room, link, day, index
         create = functools.partial(day_fleets.create_recorded_fleet, clone_directory, *arguments)
         key = "-".join(map(str, [*case, *arguments[1:]]))
-        fleet = Fleet(f"{peers}, {labelling} labels", key, create, range(1), True, True)
+        name = labelling if labelling.endswith("answers") else f"{labelling} labels"
+        fleet = Fleet(f"{peers}, {name}", key, create, range(1), True, True)
         yield fleet
         if condition == "plain" and labelling in _CAPACITY_LABELLINGS:
             capacity = wical.ROOM_CAPACITIES[room]
             variants.append(fleet._replace(group=f"{fleet.group}, capacity", capacity=capacity))
         if condition == "plain" and labelling in _ALONE_LABELLINGS:
-            variants.append(fleet._replace(group=f"none, {labelling} labels", uses_blends=False))
+            variants.append(fleet._replace(group=f"none, {name}", uses_blends=False))
     yield from sorted(variants, key=lambda fleet: not fleet.uses_blends)
 
 

@@ -32,8 +32,8 @@ _LEVEL_BANDWIDTH = 0.08
 # The error's correlation length in levels, the share of its variance that changes from day to day,
 # and the correlation times of that share and of the rest.
 _LEVEL_SCALE, _DAILY_SHARE, _DAILY_SECONDS, _SLOW_SECONDS = 0.35, 0.3, 60_000, 30 * _DAY_SECONDS
-# An answer's variance, and the weight of the variance of the level within its period.
-_ANSWER_VARIANCE, _CHANGE_WEIGHT = 0.05, 60.0
+# An answer's variance, and the weights of its level's variance and squared trend within the period.
+_ANSWER_VARIANCE, _VARIANCE_WEIGHT, _TREND_WEIGHT = 0.05, 60.0, 10.0
 # The variance of an answer doubles if it has only this many samples.
 _HALF_SAMPLE_COUNT = 5
 # Shares of the error that matter: the empty room's, and that of the highest level, because a site
@@ -96,7 +96,11 @@ def choose_requests(
     del summaries
     axis, origin, is_empty = _find_level_axis(parts, activities)
     part_levels = parts @ axis.astype(np.float32) - origin
-    variances = _ANSWER_VARIANCE + _CHANGE_WEIGHT * part_levels.var(axis=1, dtype=np.float64)
+    # The steadiest periods of all would hide the signal's noise, so only an excess counts.
+    spreads = part_levels.var(axis=1, dtype=np.float64)
+    usual_spread = np.median(spreads[~is_empty]) if (~is_empty).any() else 0
+    variances = _ANSWER_VARIANCE + _VARIANCE_WEIGHT * np.maximum(spreads - usual_spread, 0)
+    variances += _TREND_WEIGHT * np.square(part_levels[:, -1] - part_levels[:, 0])
     levels = np.clip(part_levels.mean(axis=1, dtype=np.float64), 0, 1)
     points = _Points(levels, is_empty, (numbers + 0.5) * PERIOD_SECONDS, variances)
 

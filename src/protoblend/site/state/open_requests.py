@@ -24,8 +24,10 @@ from protoblend.site.labels import NO_LABEL
 from protoblend.site.state.row_history import RETENTION_SECONDS, RowHistory
 from protoblend.site.state.store import SiteStore
 
-# These bound the CPU time: the values and the rows that are read, and the rows of one period.
-_MAX_VALUE_COUNT, _MAX_ROW_COUNT, _MAX_PERIOD_ROW_COUNT = 1 << 22, 20_000, 32
+# These bound the CPU time: the rows that are read in all, and of one period.
+_MAX_ROW_COUNT, _MAX_PERIOD_ROW_COUNT = 20_000, 32
+# This bounds the memory. With n times as many features, only every nth period is read.
+_MAX_FEATURE_COUNT = 256
 _TYPICAL_ROW_COUNT = 256
 # A period with fewer rows than this share of the usual number was recorded only in part.
 _MIN_ROW_SHARE = 0.8
@@ -100,9 +102,10 @@ def _read_periods(
     )
     is_requestable = ~np.isin(numbers, labelled_times // PERIOD_SECONDS)
     is_requestable &= sizes >= np.floor(_MIN_ROW_SHARE * np.median(sizes))
-    row_count = min(_MAX_VALUE_COUNT // feature_count, _MAX_ROW_COUNT) // len(numbers)
-    row_count = min(max(row_count, MIN_PERIOD_ROW_COUNT), _MAX_PERIOD_ROW_COUNT)
-    for index, period_times in enumerate(np.split(times, starts[1:])):
+    [indices] = np.nonzero(numbers % -(-feature_count // _MAX_FEATURE_COUNT) == 0)
+    row_count = min(_MAX_ROW_COUNT // max(len(indices), 1), _MAX_PERIOD_ROW_COUNT)
+    for index in indices:
+        period_times = times[starts[index] : starts[index] + sizes[index]]
         rows = [*history.read_unambiguous_rows(_thin_times(period_times, row_count))]
         if len(rows) >= MIN_PERIOD_ROW_COUNT:
             yield RecordedPeriod(int(numbers[index]), np.array(rows), bool(is_requestable[index]))

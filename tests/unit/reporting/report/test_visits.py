@@ -1,5 +1,8 @@
 import msgspec
+import pytest
 
+from protoblend.control.state.commands import FEATURE_LEVEL_0_3_1, FEATURE_LEVEL_0_4_0
+from protoblend.reporting.report.recorder import summarize_round
 from protoblend.reporting.report.visits import VISIT_COUNT, plan_visits
 from tests.support.site_tables import create_site_upload, create_table
 
@@ -52,3 +55,11 @@ def test_sites_with_open_requests_come_first_in_their_cohort():
     visits = plan_visits(create_table(uploads))
     assert (visits[0].site_id, visits[0].open_request_count) == ("site-0005", 3)
     assert [visit.open_request_count for visit in visits[1:]] == [0] * 5
+
+
+@pytest.mark.parametrize(("level", "count"), [(FEATURE_LEVEL_0_3_1, 0), (FEATURE_LEVEL_0_4_0, 3)])
+def test_open_requests_enter_the_log_only_if_every_node_stores_them(level, count):
+    table = create_table([create_site_upload("bus", requests=3)])
+    [visit] = summarize_round(table, 0.0, level, table).shortlists.visits
+    assert visit.open_request_count == count
+    assert (b"open_request_count" in msgspec.msgpack.encode(visit)) == bool(count)
