@@ -128,6 +128,24 @@ recordings. The counts 0 and 3 have one recording each, so this shows little dri
 | MAE of occupied rows, without and with sharing | 2.00, 0.49 | 1.04, 0.63 | 0.81, 0.67 | 0.77, 0.59 | 0.48, 0.47 |
 | Harmed % of 36 site-days | 0 | 3 | 3 | 3 | 3 |
 
+## With answers to label requests
+
+Answers span the room's counts, yet peers in a larger room harmed 9% to 23% of such sites. With many samples, `10 f^4` is nearly 0, so any row beyond the curve gave the
+counts above the labels their full weight. The half weight now has a floor of 0.15, which vanishes once rows lie beyond the curve before its adaptation. These runs lack the match.
+
+| Floor | Other, 4 answers | Other, 10 answers | Other, 100 | Same, `low` |
+|---|---|---|---|---|
+| None | 17 / -0.01 | 13 / -0.11 | 7 / -0.01 | 3 / 0.30 |
+| A constant 0.21, with the other constants searched again | 9 / 0.03 | 5 / 0.00 | 2 / 0.00 | 2 / 0.16 |
+| **0.15, vanishing** | 12 / 0.03 | 8 / 0.00 | 5 / -0.01 | 3 / 0.28 |
+
+Nothing else moved the trade of gain against harm:
+
+- Logistic weights for the moves within and above the labels, from about 10 of 30 signals, kept more of the gain with 3 labels (0.36 against 0.23). They harmed 22% to 27% of the
+  sites with peers in the other room, against 11% to 16%.
+- A free move of 0.25 gained 0.01 on `latent`, and harmed 12% to 20% of the recorded sites with 30 labels or more.
+- A free move that grows with the signal's clarity, or with the variance that the blend removes from the curve, was searched back to about nothing.
+
 ## Still open
 
 - With peers in the same room and up to 10 labels, 63% of the gain remains, not 70%. On seed 0 it was 74%.

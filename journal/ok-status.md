@@ -113,3 +113,36 @@ The three recorded seeds together, and the generators' four:
 - On generated fleets, the coverage of `ok` rows is mostly above 0.90. Many are empty rows, and `latent` errs by so
   little that any interval of three counts covers it. The intersection of the two curves' intervals lowered the recorded coverage to 0.58 to 0.79, and
   left `latent` at 0.93 or more.
+
+## The third rule
+
+Sites with four answers to [label requests](label-requests.md) had 1% to 2% of far errors in all, but only 3% to 4% of their rows were `ok`. The second rule
+saw three periods, whatever their length. I saved every row's signals again, for the recorded seeds 0 and 1, the generators' seeds 401 and 402, and WiCount.
+
+| Attempt | Result |
+|---|---|
+| One logistic model of nine signals | Under 25% `ok` with peers in the same room, and yet up to 9% wrong on `motion` |
+| Boosted trees of all signals | 60% `ok` with 30 labels, at 0.3% wrong. They can recognize the two rooms by their highest label, so I did not trust them |
+| A logistic model for each direction of error | 55% to 72% `ok` with 30 or 100 labels, but 15% wrong with `low` labels and peers in the other room. Its weights for a fuller room had opposite signs on Wi-CaL and on the generators |
+| A sum of three risks, searched on seed 0 alone | 32% `ok` with four answers, but up to 9.7% wrong with `low` labels on seed 1 |
+| Labelled minutes as the evidence | No better than the number of samples |
+| **A sum of three risks, searched on both seeds** | See below |
+
+The chosen rule separates the three ways to be far off. Counts that are too high are rare, and the interval's lower part predicts them well. The samples now count beside their
+periods. Two more shares show a fuller room: the rows beyond the curve before its adaptation, and those above the labels with the blend.
+
+| Seed 1, or 0 for answers | Second rule | As searched |
+|---|---|---|
+| Same room, 10 labels | 8 / 0.1 | 10 / 0.7 |
+| Same room, 30 | 15 / 0.0 | 25 / 0.2 |
+| Same room, 100 | 44 / 0.1 | 58 / 0.2 |
+| Same room, 4 answers | 4 / 0.2 | 14 / 0.2 |
+| Same room, 10 answers | 17 / 0.1 | 40 / 0.1 |
+| No blend, `low` | 14 / 2.8 | 14 / 1.9 |
+
+The tests then showed what my search had missed: it had few sites without a blend. There, no second curve widens a doubtful interval, and 3% to 5% of the `ok` rows of
+`motion` were wrong. The product therefore doubles the risks without a blend, keeps the earlier limit of four counts in an interval, and weighs counts that are too high by 1.4, not 0.9. Those changes
+give back part of the gain. [Accuracy](../docs/accuracy.md#harm-and-the-status-ok) has the result on fresh seeds.
+
+The limit is the room that is fuller than its labels. A room for 10 with labels up to 4 looks like a fully labelled room for 5 in every signal that I saved, at least on some days. Each
+rule that made most rows `ok` in the second had several percent wrong in the first. `capacity` declares the difference.

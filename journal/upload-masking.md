@@ -77,7 +77,8 @@ The threshold 0.8 assumed that an independent blend has the ratio 1 or more. But
 leaves `1 - 1 / C` of the variance with `C` classes. With two classes, 12 samples each and 24 or 64 features, 44% and 38% of the
 blends of identical rooms were ignored, against 19% and 6% at 0.6 (16 seeds). Ignoring them cost 15% to 18% of MAE. The ratio now has
 that factor. Its median is then 0.4 to 0.8 for copies and 0.95 to 1.7 for identical rooms, with 2 to 10 classes of 12 samples,
-and 8 to 64 features. With 3 samples in a class, most copies pass either test.
+and 8 to 64 features. With 3 samples in a class, most copies pass either test. The rule was later
+[deleted](model-ablation.md), because a copy now raises the error by 3% at most.
 
 ## Other options
 

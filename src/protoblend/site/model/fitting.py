@@ -14,12 +14,12 @@ from protoblend.site.arrays import (
 from protoblend.site.model.adaptation.refinement import Adaptation, adapt_to_rows, fit_without_rows
 from protoblend.site.model.counting.classifier import CountClassifier
 from protoblend.site.model.counting.curve_fit import CurveFit
-from protoblend.site.model.counting.support import estimate_support
+from protoblend.site.model.counting.support import estimate_support, measure_range
 from protoblend.site.model.counting.trust import estimate_trust
-from protoblend.site.model.fit.changes import MOVE_ROW_COUNT, count_changed_runs
 from protoblend.site.model.fit.curve import Discriminant
 from protoblend.site.model.fit.features import find_glitches
 from protoblend.site.model.fit.labelled import ScaledSite, SiteData
+from protoblend.site.model.fit.moves import MOVE_ROW_COUNT
 from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
 # Rows with more of their values at the minimum, as after a ReLU, understate the noise.
@@ -53,19 +53,20 @@ def fit_classifier(
     fits, blend = _fit_curves(data, unadapted.main if unadapted else None, checks_gain=True)
     main, free_gain = fits[0], fits[1] if len(fits) > 1 else None
     counts = local_counts = main.estimate_counts(data.unlabelled)
-    trust = None
     # Without a sample of an occupied room, the site has no count of its own.
-    if blend is not None and data.labels.any():
+    if blend is None or not data.labels.any():
+        local = None
+    else:
         if local is None:
             unadapted_local = unadapted.local if unadapted else None
             [local], _ = _fit_curves(
                 data._replace(history=None), unadapted_local, checks_gain=False
             )
         local_counts = local.estimate_counts(data.unlabelled)
-        trust = estimate_trust(data, blend, local_counts, counts)
-    else:
-        local = None
-    support = estimate_support(data, main, local or main, local_counts)
+    evidence, trust = measure_range(data, local or main, local_counts, counts), None
+    if blend and local:
+        trust = estimate_trust(data, blend, local_counts, counts, evidence.unadapted_share)
+    support = estimate_support(data, main, local or main, evidence)
     return CountClassifier(main, local, free_gain, trust, support)
 
 
@@ -81,9 +82,6 @@ def _fit_curves(
     if site.class_count == 1 or not site.scaler.is_used.any():
         count = int(np.median(data.labels)) if len(data.labels) else 0
         adaptations = [_create_constant_adaptation(min(count, data.max_count), rows.shape[1])]
-    elif run_count := count_changed_runs(rows, site.stack_centered_means(), site.noise_scales):
-        del site, rows
-        return _fit_curves(data.select_last_runs(run_count), unadapted, checks_gain=checks_gain)
     else:
         sites = [site]
         if checks_gain and len(np.unique(data.labels)) > 1 and (free := site.remove_gain_limit()):

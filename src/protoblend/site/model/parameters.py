@@ -16,6 +16,9 @@ class Parameters(NamedTuple):
     # The weights of the fleet's deviations at a label deficit of 1, and of session effects.
     fleet_weight: float = 4.0
     session_weight: float = 6.0
+    # The weights of the empty room's offset, and of the variance of runs across the curve.
+    empty_drift_weight: float = 0.7
+    run_drift_weight: float = 2.0
     # The standard deviation of the logarithm of the receiver's gain.
     gain_deviation: float = 0.06
     # As samples of the noise: a difference of consecutive rows, and a row's residual.
@@ -37,8 +40,6 @@ class Parameters(NamedTuple):
     half_drift: float = 1.2
     # The variance of a smooth deformation, at the greatest drift.
     deformation_variance: float = 2.3
-    # The relative variance of the signal's strength, at the greatest drift and label deficit.
-    strength_variance: float = 0.3
     # The relative variance of the curve's first step, and of its last.
     end_step_variance: float = 0.2
     # The error across the curve, relative to that along it, at a label deficit of 1.
@@ -86,6 +87,10 @@ class Parameters(NamedTuple):
     # label deficit to the fourth power. The counted row itself adds up to `row_beyond_weight`.
     half_beyond_share: float = 10.0
     row_beyond_weight: float = 0.3
+    # Even with many labels, half the weight needs the first share. That falls by a factor of e with
+    # each second share of the rows beyond the unadapted curve.
+    min_half_beyond_share: float = 0.15
+    unadapted_beyond_share: float = 0.03
     # A count that the site has not labelled gets the full weight as the row's misfit without the
     # blend grows from the first to the second of these multiples of that with it. A curve from few
     # labels fits badly by chance, so both rise by the third at a label deficit of 1.
@@ -93,10 +98,19 @@ class Parameters(NamedTuple):
     max_misfit_ratio: float = 1.35
     chance_misfit_ratio: float = 0.6
 
-    # The status `ok`; see support.py. The risk of a room that is fuller than any label, if all
-    # occupied rows are at the highest one, relative to the risk of an error within the labels.
-    fuller_room_risk: float = 16.0
+    # The status `ok`; see support.py. The risks of a true count far below a count, and far above
+    # it, with one labelled period and an interval of one count.
+    low_risk: float = 1.4
+    high_risk: float = 2.2
+    # The risks of a room that is fuller than any label, for each share of `RangeEvidence`.
+    top_risk: float = 6.0
+    unadapted_risk: float = 5.0
+    blend_risk: float = 3.0
+    # Without a blend, no second curve widens a doubtful interval, so all risks grow by this factor.
+    alone_risk: float = 2.0
     # A signal is clear if adjacent counts are this far apart; see `CurveFit.compute_step_sizes`.
     clear_step_size: float = 8.0
     # This many samples may stand for one more period than the site has labelled counts.
     period_sample_count: float = 50.0
+    # Beside its period, each sample counts as this part of one.
+    sample_evidence: float = 0.12

@@ -14,7 +14,7 @@ from tests.unit.site.model.test_wrong_counts import compute_mae, train_model
 
 def move_median(local, shared, *, beyond_share=0.0, misfit_ratio=1.0):
     """The site has 30 labels of the counts 0 to 5, and each class of the blend has the weight 1."""
-    trust = BlendTrust(np.arange(22.0), ALL_CLASSES <= 5, 5, beyond_share, 0.2, Parameters())
+    trust = BlendTrust(np.arange(22.0), ALL_CLASSES <= 5, 5, beyond_share, 0.016, 0.2, Parameters())
     zero = np.zeros(1)
     local_counts, shared_counts = (
         CurveCounts(np.array([median]), zero, zero, zero, zero, np.array([misfit]))
@@ -77,3 +77,20 @@ def test_fit_that_reuses_the_curve_without_the_blend_gives_the_same_counts():
     rows, _ = site.draw(300)
     expected = SiteModel.from_records(model.export_records()).estimate_counts(rows)
     np.testing.assert_array_equal(model.estimate_counts(rows), expected)
+
+
+def test_peers_in_a_larger_room_rarely_raise_the_counts_of_a_fully_labelled_one():
+    shares = []
+    for floor in (Parameters().min_half_beyond_share, 0.0):
+        counts = []
+        for room in (Room("motion", index) for index in range(6)):
+            means = np.array([room.draw_rows([count] * 200).mean(axis=0) for count in range(11)])
+            labels = np.tile(np.arange(6), 4).repeat(10)
+            model = SiteModel(room.encoder, parameters=Parameters(min_half_beyond_share=floor))
+            model.add_samples(room.draw_rows(labels, 0.0), labels)
+            model.apply_blend(create_blend(room.encoder, means, range(11)))
+            rows = room.draw_rows(room.rng.integers(3, 6, size=40).repeat(16))
+            model.add_unlabelled_rows(rows)
+            counts.append(model.estimate_counts(rows).counts)
+        shares.append(np.mean(np.hstack(counts) > 5))
+    assert shares[0] < min(0.01, shares[1] / 2)

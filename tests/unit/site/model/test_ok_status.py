@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
+from tests.support.toy_site import create_blend
 from tests.unit.site.model.test_unlabelled_empty_room import create_rows
 from tests.unit.site.model.test_whole_days import Room
 from tests.unit.site.model.test_wrong_counts import assert_marked, train_model
@@ -95,3 +96,19 @@ def test_shuffled_samples_support_few_more_counts():
         for order in (slice(None), room.rng.permutation(len(labels)))
     )
     assert shuffled_share < ordered_share + 0.1
+
+
+def test_blend_makes_more_counts_ok_and_few_of_them_are_far_off():
+    ok_shares, errors = [], []
+    for room in (Room("motion", index) for index in range(6)):
+        means = np.array([room.draw_rows([count] * 200).mean(axis=0) for count in range(6)])
+        model, counts = room.train_model(np.arange(6)), room.rng.integers(1, 6, 40).repeat(16)
+        model.add_unlabelled_rows(rows := room.draw_rows(counts))
+        alone = model.estimate_counts(rows)
+        model.apply_blend(create_blend(room.encoder, means, range(6)))
+        shared = model.estimate_counts(rows)
+        ok_shares.append([np.mean(item.status == "ok") for item in (alone, shared)])
+        errors.append(np.abs(shared.counts - counts)[shared.status == "ok"])
+    alone_share, shared_share = np.mean(ok_shares, axis=0)
+    assert shared_share > alone_share + 0.1
+    assert np.mean(np.hstack(errors) > 3) <= 0.01

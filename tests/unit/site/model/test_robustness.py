@@ -1,15 +1,15 @@
 """Faulty columns, faulty blends, corrections, capacity, intervals and moved devices."""
 
+import copy
+
 import msgspec
 import numpy as np
 import pytest
 
 from protoblend.protocol.blends import FleetDeviations
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG
-from protoblend.site.arrays import ClassMeans
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model import SiteModel
-from protoblend.site.model.fit.screening import is_copy
 from tests.support.agent_rows import draw_features
 from tests.support.toy_site import ALL_CLASSES, FEATURE_COUNT, ToySite, create_blend
 
@@ -212,12 +212,18 @@ def test_no_labelled_class_is_taken_for_outliers(labels):
 
 
 @pytest.mark.parametrize("class_count", [2, 4, 10])
-def test_copy_is_distinguished_from_an_identical_room_with_any_number_of_classes(class_count):
-    labels, exact_means = np.arange(class_count), np.zeros((class_count, 256))
-    rows = np.random.default_rng(0).normal(size=(class_count, 30, 256))
-    own = ClassMeans(labels, np.full(class_count, 30.0), rows.mean(axis=1))
-    model = SiteModel(create_encoder(256))
-    model.add_samples(rows.reshape(-1, 256), labels.repeat(30))
-    copied_means = model.build_upload().get_prototypes()
-    assert is_copy(own._replace(means=copied_means), own, lambda rows: rows)
-    assert not is_copy(own._replace(means=exact_means), own, lambda rows: rows)
+def test_blend_of_an_identical_room_helps_and_a_copy_of_the_samples_costs_little(class_count):
+    classes, errors = np.arange(class_count), []
+    for rng in map(np.random.default_rng, range(16)):
+        means = np.outer(classes, rng.normal(0, 0.25, 64))
+        labels, counts = classes.repeat(12), classes.repeat(200)
+        model = SiteModel(create_encoder(64), noise_secret=b"test")
+        model.add_samples(rng.normal(means[labels]), labels)
+        rows, copied_means = rng.normal(means[counts]), model.build_upload().get_prototypes()
+        models = [model, copy.copy(model), copy.copy(model)]
+        models[1].apply_blend(create_blend(model.encoder, means, classes))
+        models[2].apply_blend(create_blend(model.encoder, copied_means, classes, support=12.0))
+        errors.append([np.abs(item.predict(rows) - counts).mean() for item in models])
+    alone_error, identical_error, copy_error = np.mean(errors, axis=0)
+    assert identical_error < alone_error
+    assert copy_error < 1.05 * alone_error

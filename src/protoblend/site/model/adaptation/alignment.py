@@ -65,7 +65,7 @@ def estimate_curve_error(
 ) -> CurveError:
     """Scale the error by the offset: the part of the mean row that no count explains.
 
-    error = uncertainty + offset + deformation + strength * rise + the steps at both ends
+    error = uncertainty + offset + deformation + the steps at both ends
     """
     rises = metric.whiten_noise(curve.means - curve.means[0])
     points = sample.rows.mean(axis=0, keepdims=True)
@@ -77,14 +77,11 @@ def estimate_curve_error(
     offset = np.square(residuals).mean(axis=1).min()
     drift_share = float(offset / (offset + parameters.half_drift))
     deformation = parameters.deformation_variance * build_smooth_kernel(len(rises))
-    strength = (
-        parameters.strength_variance * curve.label_deficit**2 * rises @ rises.T / rises.shape[1]
-    )
-    ends = np.zeros_like(strength)
+    ends = np.zeros_like(deformation)
     ends[0, 0], ends[-1, -1] = parameters.end_step_variance * np.square(
         rises[[1, -1]] - rises[[0, -2]]
     ).mean(axis=1)
-    total = curve.uncertainty + offset + drift_share * (deformation + strength) + ends
+    total = curve.uncertainty + offset + drift_share * deformation + ends
     ends[0, 0] += curve.uncertainty[0, 0] - min(curve.uncertainty.diagonal()[:2])
     total += _JITTER * total.max() * np.eye(len(total))
     # Labels show the curve's direction better than anchors do, whose differences include drift.
@@ -103,11 +100,9 @@ def align_curve(
     covariances = error.total[classes[:, :, None], classes[:, None, :]] + noise
     logits = _compute_log_priors(classes, curve.prior, sample.vacancy_log_odds, parameters)
     logits += _compute_log_likelihoods(classes, covariances, anchors, curve, metric, parameters)
-    distances = np.array(
-        [np.linalg.norm(metric.whiten_noise(curve.means - anchor), axis=1) for anchor in anchors]
-    )
+    distances = np.linalg.norm(metric.whiten_noise(curve.means - anchors[0]), axis=1)
     low_variance = 0.0
-    if curve.extrapolates_empty_class and not sample.is_empty.any() and distances[0].argmin() == 0:
+    if curve.extrapolates_empty_class and not sample.is_empty.any() and distances.argmin() == 0:
         # The rows do not refute the other hypotheses, so the interval keeps them.
         low_variance = float(compute_softmax(logits) @ classes[:, 0] ** 2)
         # Under another hypothesis, the regression would move an extrapolated class 0 past the rows.
@@ -124,11 +119,10 @@ def align_curve(
         mobility *= 1 - curve.label_deficit * (1 - max(signal_share, posteriors[:, 0].max()))
     # The occupied anchors' counts are guesses, so a curve that still fits the rows outweighs them.
     share = mobility * max(error.drift_share, posteriors[:, 0].min() * curve.label_deficit)
-    # The low anchor outweighs an extrapolated class 0, unless it lies at an occupied class.
-    has_empty_anchor = sample.is_empty.any() or _is_low_anchor_empty(distances, curve, metric)
-    is_empty_class_free = has_empty_anchor and curve.extrapolates_empty_class
+    # The empty room outweighs an extrapolated class 0.
+    is_empty_class_free = sample.is_empty.any() and curve.extrapolates_empty_class
     across[int(is_empty_class_free) :] *= share
-    along[int(sample.is_empty.any() or is_empty_class_free) :] *= share
+    along[int(sample.is_empty.any()) :] *= share
 
     counts = np.arange(len(curve.means))
     centers = posteriors[:2] @ counts
@@ -145,15 +139,6 @@ def align_curve(
         + low_variance * (counts == 0)
         + curve.label_deficit * (parameters.unspanned_share * unspanned) ** 2,
     )
-
-
-def _is_low_anchor_empty(distances: Floats, curve: LabelledCurve, metric: Metric) -> bool:
-    """Return whether it is nearest to class 0, or over half a step from every occupied class.
-
-    `distances` are by `[anchor, class]`. That of the high anchor is drift, and is subtracted.
-    """
-    step = np.linalg.norm(metric.whiten_noise(curve.means[2] - curve.means[1]))
-    return bool(distances[0].argmin() == 0 or distances[0].min() > distances[1].min() + step / 2)
 
 
 def _find_anchors(

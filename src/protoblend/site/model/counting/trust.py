@@ -28,6 +28,8 @@ class BlendTrust(NamedTuple):
     # The highest count of the site's samples, and the share of its unlabelled rows beyond it.
     max_label: int
     beyond_share: float
+    # The `beyond_share` with which the counts above `max_label` have half the weight.
+    half_beyond_share: float
     # See `Parameters.half_deficit_sample_count`.
     label_deficit: float
     parameters: Parameters
@@ -41,7 +43,7 @@ class BlendTrust(NamedTuple):
         )
         # Peers may have a larger room, so the site's own rows must show that it gets fuller.
         evidence = self.beyond_share + parameters.row_beyond_weight * local.beyond_probabilities
-        beyond_weights = evidence / (evidence + parameters.half_beyond_share * deficit**4)
+        beyond_weights = evidence / (evidence + self.half_beyond_share)
         beyond_moves = np.maximum(end - edge, 0)
         moves = np.minimum(end, edge) - start + beyond_weights * beyond_moves
         thresholds = np.maximum(local.medians / parameters.saturation_count, 1)
@@ -59,21 +61,30 @@ class BlendTrust(NamedTuple):
 
 
 def estimate_trust(
-    data: SiteData, blend: ClassMeans, local: CurveCounts, shared: CurveCounts
+    data: SiteData,
+    blend: ClassMeans,
+    local: CurveCounts,
+    shared: CurveCounts,
+    unadapted_share: float,
 ) -> BlendTrust:
-    """`local` and `shared` count the unlabelled rows of `data`, without and with `blend`."""
+    """`local` and `shared` count the unlabelled rows of `data`, without and with `blend`.
+
+    See `RangeEvidence` for `unadapted_share`.
+    """
     parameters, classes = data.parameters, np.arange(CLASS_COUNT)
     # A class's weight grows with its support, and is 0 above the classes of the blend.
     support = np.interp(classes, blend.labels, blend.counts, right=0)
     weights = support / (support + parameters.half_weight_support)
-    max_label = min(int(data.labels.max()), data.max_count)
     is_matched = _compute_matches(local, shared, data.label_deficit, parameters) == 1
-    is_matched &= shared.medians > max_label + 0.5
+    is_matched &= shared.medians > data.max_label + 0.5
+    floor = parameters.min_half_beyond_share if len(data.unlabelled) else 0
+    floor *= np.exp(-unadapted_share / parameters.unadapted_beyond_share)
     return BlendTrust(
         np.append(0, weights.cumsum()),
         np.isin(classes, data.labels),
-        max_label,
+        data.max_label,
         local.compute_occupied_share(np.maximum(local.beyond_probabilities, is_matched)),
+        parameters.half_beyond_share * data.label_deficit**4 + floor,
         data.label_deficit,
         parameters,
     )

@@ -13,7 +13,6 @@ from protoblend.site.model.fit.calibration import (
     Whitener,
     fit_calibration,
 )
-from protoblend.site.model.fit.changes import MOVE_ROW_COUNT, is_other_room
 from protoblend.site.model.fit.curve import (
     LabelledCurve,
     build_extrapolation,
@@ -23,8 +22,9 @@ from protoblend.site.model.fit.curve import (
 )
 from protoblend.site.model.fit.features import find_sparse_columns, fit_scaler
 from protoblend.site.model.fit.metric import Metric, Scatter, estimate_metric
+from protoblend.site.model.fit.moves import MOVE_ROW_COUNT, is_other_room
 from protoblend.site.model.fit.sample_statistics import SampleSet
-from protoblend.site.model.fit.screening import is_copy, screen_blend
+from protoblend.site.model.fit.screening import screen_blend
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
@@ -61,6 +61,10 @@ class SiteData(NamedTuple):
         return self.samples.labels
 
     @property
+    def max_label(self) -> int:
+        return min(int(self.labels.max(initial=0)), self.max_count)
+
+    @property
     def label_deficit(self) -> float:
         """See `Parameters.half_deficit_sample_count`."""
         return 1 / (1 + int((self.labels > 0).sum()) / self.parameters.half_deficit_sample_count)
@@ -91,22 +95,23 @@ class ScaledSite:
                 self._candidates.append((blend, scaled.select(is_usable)))
         self._label_deficit = data.label_deficit
         repeat_count = np.count_nonzero(np.diff(data.labels) == 0)
-        self._label_persistence = repeat_count / max(len(data.labels) - 1, 1)
+        # The share of the samples that have the label of the one before them.
+        self.label_persistence = repeat_count / max(len(data.labels) - 1, 1)
 
     @cached_property
     def class_count(self) -> int:
         labels = np.append(self._data.labels, self.blend.labels if self.blend else [])
         return min(int(labels.max(initial=0)), self._data.max_count) + 1
 
-    def estimate_metric(self, scatter: Scatter) -> Metric:
+    def estimate_metric(self, scatter: Scatter, *other_errors: Floats) -> Metric:
         """Return the metric of the noise in `scatter`, and of the known errors of the means."""
         history, parameters = self._data.history, self._data.parameters
-        errors = [self._estimate_session_effects(), self._gain_errors]
+        errors = [self._estimate_session_effects(), self._gain_errors, *other_errors]
         if history and self.blend:
             origin = history.latest.means.mean(axis=0)
             deviations = self.scaler.scale_differences(history.fleet_deviations, origin)
             # Labels from many separate runs show the site's own curve, unlike a few recordings.
-            share = np.clip(2 * self._label_persistence**2, self._label_deficit, 1)
+            share = np.clip(2 * self.label_persistence**2, self._label_deficit, 1)
             weight = np.sqrt(parameters.fleet_weight * self._label_deficit * share)
             errors.append(weight * np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION))
         return estimate_metric(scatter, np.vstack(errors), self._min_variances, parameters)
@@ -120,7 +125,7 @@ class ScaledSite:
         """The effects of the usual change of gain, and of the largest that a run shows."""
         gains, scales = self.scaler.compute_gain_directions(), self.noise_scales
         origin = (self._own if len(self._own.labels) else self.blend or self._own).means.mean(0)
-        gain, axes = gains[0] / scales, compute_axes(self.stack_centered_means() / scales)
+        gain, axes = gains[0] / scales, compute_axes(self._stack_means(self.blend) / scales)
         across = remove_directions(gain, axes)
         # The second term shrinks a gain that looks like a change of the count.
         across /= across @ across + gain @ gain / 10 + 1e-30
@@ -202,10 +207,6 @@ class ScaledSite:
             int(known_labels.min(initial=len(means) - 1)),
         )
 
-    def stack_centered_means(self) -> Floats:
-        """Return rows whose differences span the directions in which counts move a row."""
-        return self._stack_means(self.blend)
-
     def detect_move(self) -> bool:
         unlabelled = self._data.unlabelled
         # A gain multiplies magnitudes, and adds to decibels.
@@ -222,6 +223,7 @@ class ScaledSite:
         return results.pop() if len(results) == 1 else is_moved(self.blend)
 
     def _stack_means(self, blend: ClassMeans | None) -> Floats:
+        """Return rows whose differences span the directions in which counts move a row."""
         parts = [part.means for part in (self._own, blend) if part and len(part.labels)]
         return np.concatenate([means - means.mean(axis=0) for means in parts])
 
@@ -244,7 +246,7 @@ class ScaledSite:
         weight = self._data.parameters.session_weight / (
             1 + (variance / _MAX_SESSION_VARIANCE) ** 3
         )
-        return np.asarray(np.sqrt(weight) * self._label_persistence**2 * residuals)
+        return np.asarray(np.sqrt(weight) * self.label_persistence**2 * residuals)
 
     @cached_property
     def blend(self) -> ClassMeans | None:
@@ -271,7 +273,7 @@ class ScaledSite:
         return np.asarray(rows / self.noise_scales)
 
     def _calibrate_blend(self, blend: ClassMeans | None, whiten: Whitener) -> Calibration:
-        if blend is None or is_copy(blend, self._own, whiten):
+        if blend is None:
             return fit_calibration(self._own, self._ages, None, whiten)
         blend = screen_blend(blend, self._data.labels, whiten)
         calibration = fit_calibration(self._own, self._ages, blend, whiten)

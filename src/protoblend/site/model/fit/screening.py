@@ -17,9 +17,6 @@ _COINCIDENCE_RATIO = 1.5
 # A spike is farther from every seen class than this multiple of a low squared distance between
 # distant classes, which several spikes together do not raise.
 _SPIKE_RATIO = 400.0
-# An independent blend differs from the site's means by at least their sampling variance, and a
-# copy by the half of it that prototypes have as noise.
-_COPY_VARIANCE_RATIO = 0.8
 
 
 def screen_blend(blend: ClassMeans, own_labels: Integers, whiten: Whitener) -> ClassMeans:
@@ -47,16 +44,3 @@ def screen_blend(blend: ClassMeans, own_labels: Integers, whiten: Whitener) -> C
     is_ordered = typical_step < _SHORTER_RATIO * typical_distance
     is_spike = seen_distances.min(axis=1) > _SPIKE_RATIO * (low_distance + noise_distances)
     return blend.select(is_seen | ~((is_misplaced & is_ordered) | is_spike))
-
-
-def is_copy(blend: ClassMeans, own: ClassMeans, whiten: Whitener) -> bool:
-    """Whether `blend` only repeats the site's own samples, as when devices replay one recording."""
-    members = (blend.labels[:, None] == own.labels) * own.counts
-    counts = members.sum(axis=1)
-    if len(counts) < 2 or not counts.all():
-        return False
-    differences = whiten(blend.means - members @ own.means / counts[:, None])
-    variances = np.square(differences - counts @ differences / counts.sum()).mean(axis=1)
-    # Subtracting the common offset removes each class's share of the sampling variance.
-    sampling_variances = 1 / counts - 1 / counts.sum()
-    return bool(np.median(variances / sampling_variances) < _COPY_VARIANCE_RATIO)

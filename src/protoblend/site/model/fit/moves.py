@@ -1,4 +1,4 @@
-"""Detects sudden changes of a site's signal, from the means of runs of its unlabelled rows."""
+"""Detects that a device was moved to another room, from runs of its unlabelled rows."""
 
 import numpy as np
 
@@ -6,11 +6,10 @@ from protoblend.site.arrays import Floats, compute_quantiles, compute_squared_di
 from protoblend.site.model.fit.curve import compute_axes, remove_directions
 from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
-# Two runs are from different regimes beyond this mean squared difference, relative to the variance
-# within runs.
-_CHANGE_RATIO = 1.5
-_MIN_RUN_COUNT = 2
-# A device was moved if all of its latest runs are this far from the labelled means, likewise.
+# Rows are steady only if their variance is below this multiple of the noise.
+_MAX_STEADY_RATIO = 1.5
+# A device was moved if all of its latest runs have this mean squared difference from the
+# labelled means, relative to the variance within runs.
 _MOVE_RATIO = 0.9
 # The occupancy varies if consecutive runs differ by this much. White noise gives 2 / RUN_LENGTH.
 _MIN_VARIATION_RATIO = 0.2
@@ -21,20 +20,6 @@ _VISIT_ROW_COUNT = 4
 _MAX_FEATURE_RATIO = 25.0
 # With fewer features, another count cannot be told from another signal.
 _MIN_DIMENSION = 8
-
-
-def count_changed_runs(rows: Floats, curve: Floats, noise_scales: Floats) -> int:
-    """Return the number of runs after the last change, such as of gain; 0 without one."""
-    if rows.shape[1] < _MIN_DIMENSION or len(rows) < 2 * _MIN_RUN_COUNT * RUN_LENGTH:
-        return 0
-    run_means, deviations = _summarize_runs(rows, noise_scales)
-    points = remove_directions(run_means / deviations, compute_axes(curve / deviations))
-    distances = compute_squared_distances(points, points) / rows.shape[1]
-    for start in range(len(points) - _MIN_RUN_COUNT, _MIN_RUN_COUNT - 1, -1):
-        is_change = distances[start:, :start].min() > _CHANGE_RATIO
-        if is_change and not _is_steady(rows[start * RUN_LENGTH :], noise_scales):
-            return len(points) - start
-    return 0
 
 
 def is_other_room(
@@ -81,7 +66,7 @@ def _is_steady(rows: Floats, noise_scales: Floats) -> bool:
     """One count that was never labelled, such as an empty room, is far from the curve too."""
     run_means, deviations = _summarize_runs(rows, noise_scales)
     steps = np.square(np.diff(run_means, axis=0) / deviations).mean(axis=1)
-    is_narrow = np.median(rows.var(axis=0) / np.square(noise_scales)) < _CHANGE_RATIO
+    is_narrow = np.median(rows.var(axis=0) / np.square(noise_scales)) < _MAX_STEADY_RATIO
     return bool(is_narrow and np.median(steps) < _MIN_VARIATION_RATIO)
 
 

@@ -1,0 +1,48 @@
+# Drift between days
+
+## Problem
+
+Drift between days is the largest part of the error on Wi-CaL: an earlier prototype measured 0.24 from the rows' noise, and 0.73 with
+drift. The aim was an MAE of 0.85 with 10 labels and 0.75 with 100, from about 1.3 and 0.9. **That failed.** What remains lowers the error by
+0.03 to 0.05.
+
+## Method
+
+The real model ran on cached checkpoints: two windows of 260 rows for each of 60 recorded site-days and each labelling, with peers in the same room.
+I also scored 84 sites of each generator, and WiCount, from which I made four sites of 13 subcarriers each. Cells are changes of the MAE.
+Weights were chosen on one seed of labels, schedules and fleets, and checked on another. The two rooms are the same in both.
+
+## The lead
+
+Of 30 rules that I [switched off one by one](model-ablation.md), one mattered far more than the others: without the session effects in the metric,
+the error with 100 labels rises by 0.33. So drift has preferred directions, and ignoring them helps. Labels show those directions only if they come from
+several recordings. I looked for them in the unlabelled rows.
+
+| Change, on the first seed | 3 labels | 10 | 30 | 100 | 4 answers | `motion` | `latent` | WiCount |
+|---|---|---|---|---|---|---|---|---|
+| The MAE before | 1.651 | 1.317 | 1.321 | 1.071 | 0.896 | 2.008 | 0.692 | 0.484 |
+| Discount the empty room's offset from class 0 | +0.075 | -0.036 | -0.032 | -0.054 | +0.011 | +0.048 | 0 | +0.008 |
+| The same, only if the site has labelled class 0 | +0.030 | -0.026 | -0.012 | -0.062 | +0.012 | +0.007 | 0 | +0.004 |
+| Discount the variance between runs of the empty room | +0.025 | -0.026 | -0.055 | -0.039 | +0.054 | +0.002 | 0 | -0.002 |
+| Discount the occupied runs' residuals from a line | +0.063 | -0.013 | -0.038 | -0.017 | -0.046 | +0.035 | +0.022 | +0.021 |
+| The same, with less weight for few labels | 0 | -0.020 | -0.023 | -0.020 | -0.042 | +0.019 | +0.004 | +0.011 |
+| **The second and the fifth together** | +0.022 | -0.038 | -0.026 | -0.052 | -0.040 | +0.029 | +0.004 | +0.014 |
+| Move the labelled classes halfway to a line | 0 | +0.002 | -0.028 | -0.043 | -0.015 | -0.007 | +0.009 | -0.007 |
+| Temper the likelihoods by the measured drift | -0.006 | +0.005 | +0.006 | +0.004 | +0.011 | -0.005 | -0.002 | +0.003 |
+| A diagonal loading of 1, not 0.15 | +0.044 | -0.009 | +0.013 | +0.012 | +0.051 | +0.014 | -0.010 | +0.004 |
+| Session effects at weight 15, not 6 | 0 | -0.020 | -0.016 | -0.005 | +0.001 | +0.009 | +0.006 | +0.002 |
+
+On the second seed, the chosen pair gave -0.030, -0.024, -0.032 and -0.043 with 3, 10, 30 and 100 labels. It cost 0.071 with labels of low counts alone,
+0.019 on WiCount and at most 0.004 on a generator. So the gain is small and not free. I kept it because it also holds for answers to label requests, which is how
+sites should be labelled. The offset's weight in the product falls a little faster with few labels than in these runs.
+
+## Failures
+
+- **The line** gained on every recording, but it assumes the shape of the curve. Four tests failed in which a count is a linear function of the
+  features, one with an error of 1.0. I dropped it.
+- **Averaging counters.** A quarter of a counter with a diagonal metric gained 0.04 to 0.08 with up to 10 labels and 0.15 on `motion` with drift,
+  but lost 0.03 to 0.10 with answers and on `latent`. A quarter of the unadapted counter gained nothing.
+- **A bias.** Occupied rows are counted 0.2 to 0.4 too low, but adding 0.25 or 5% changed the MAE by under 0.02.
+
+What remains of the drift lies along the count's direction. There it looks like people, and only a label shows it: ten answers from two days
+reach about 0.7, where 100 labels of one day give 0.9.
