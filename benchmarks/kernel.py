@@ -1,7 +1,7 @@
 """Time the aggregation kernel against FedAPA in float32 NumPy, alternately, on the same input.
 
     env -u OPENBLAS_CORETYPE python benchmarks/kernel.py
-    python benchmarks/kernel.py --sites 100000 --threads 8 --nodes 2 --no-numpy --uploads full
+    python -m benchmarks.kernel --sites 400000 --nodes 3 --no-numpy --uploads typical --fleets load
 
 The kernel's time covers the reference set, its preparation and one node's share of the blends, from
 uploads and their receipts' sketches to `Blend` objects. The stall is the longest time for which
@@ -15,9 +15,11 @@ import contextlib
 import functools
 import itertools
 import resource
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -28,9 +30,8 @@ from protoblend.protocol.blends import request_compact_blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.sketches import compute_sketch
-from protoblend.protocol.uploads import create_upload
+from protoblend.protocol.uploads import create_upload, decode_canonical
 
-DIMENSION = 256
 CHECKED_SITE_COUNT = 16
 CLOCKS = {"wall": time.perf_counter, "cpu": time.process_time}
 
@@ -55,14 +56,14 @@ FLEET_KINDS = {
 }
 
 
-def generate_uploads(site_count, is_full, kind, seed):
+def generate_uploads(site_count, is_full, kind, seed, dimension=256):
     """Return uploads from uneven cohorts. A typical one has about 9 classes."""
     rng = np.random.default_rng(seed)
     cohort_count = kind.cohort_count or site_count // kind.cohort_size
 
     @functools.lru_cache(maxsize=64)
     def draw_means(cohort):
-        shape = CLASS_COUNT, DIMENSION
+        shape = CLASS_COUNT, dimension
         return np.random.default_rng([seed, cohort]).standard_normal(shape, np.float32)
 
     cohorts = rng.choice(cohort_count, site_count, p=rng.dirichlet(np.full(cohort_count, 2.0)))
@@ -74,7 +75,7 @@ def generate_uploads(site_count, is_full, kind, seed):
         frequencies /= frequencies.sum()
         counts = rng.multinomial(int(rng.lognormal(4.1, 0.6)), frequencies) + 3 * is_full
         classes = np.flatnonzero((counts >= 3) & (rng.random() >= kind.unlabelled_share))
-        noise = kind.noise * rng.standard_normal((len(classes), DIMENSION), np.float32)
+        noise = kind.noise * rng.standard_normal((len(classes), dimension), np.float32)
         rows = means[classes] + noise / np.sqrt(counts[classes, None], dtype=np.float32)
         fields = {}
         if kind.unlabelled_share:
@@ -84,6 +85,19 @@ def generate_uploads(site_count, is_full, kind, seed):
             "benchmark", classes.tolist(), counts[classes].tolist(), rows, **fields
         )
     return uploads
+
+
+def generate_load_uploads(site_count, seed):
+    """Return the first uploads of `benchmarks.fleet_load`, of which half have no labels."""
+    # Only this fleet needs `python -m`.
+    from benchmarks.fleet_load.content import ContentFile
+
+    with tempfile.TemporaryDirectory() as directory:
+        content = ContentFile(Path(directory, "payloads"))
+        return {
+            f"site-{site:07d}": decode_canonical(content.read_payload((offset, site, 0)))
+            for site, offset in enumerate(content.write_templates(site_count, "fleet", seed))
+        }
 
 
 @contextlib.contextmanager
@@ -111,7 +125,8 @@ def get_peak_memory_gib():
 
 
 def convert_to_arrays(uploads):
-    prototypes = np.zeros((len(uploads), CLASS_COUNT, DIMENSION), np.float32)
+    dimension = max(upload.dimension for upload in uploads.values())
+    prototypes = np.zeros((len(uploads), CLASS_COUNT, dimension), np.float32)
     is_present = np.zeros((len(uploads), CLASS_COUNT), bool)
     for site, upload in enumerate(uploads.values()):
         if upload.classes:
@@ -165,9 +180,13 @@ def format_seconds(values):
 
 
 def run_case(upload_kind, fleet_kind, arguments):
-    uploads = generate_uploads(
-        arguments.sites, upload_kind == "full", FLEET_KINDS[fleet_kind], arguments.seed
-    )
+    if fleet_kind == "load":
+        uploads = generate_load_uploads(arguments.sites, arguments.seed)
+    else:
+        kind, is_full = FLEET_KINDS[fleet_kind], upload_kind == "full"
+        uploads = generate_uploads(
+            arguments.sites, is_full, kind, arguments.seed, arguments.dimension
+        )
     if arguments.compact:
         uploads = {site: request_compact_blend(upload, None) for site, upload in uploads.items()}
     sketches = np.fromiter(map(compute_sketch, uploads.values()), np.uint64)
@@ -198,6 +217,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--sites", type=int, default=4000)
+    parser.add_argument("--dimension", type=int, default=256)
     parser.add_argument("--strategy", default="peer")
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=1, help="compute 1/NODES of the blends")
@@ -207,7 +227,7 @@ def main():
     parser.add_argument("--numpy", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--compact", action="store_true", help="ask for compact blends")
     parser.add_argument("--all-pairs", action="store_true")
-    for name, choices in ("uploads", ["typical", "full"]), ("fleets", [*FLEET_KINDS]):
+    for name, choices in ("uploads", ["typical", "full"]), ("fleets", [*FLEET_KINDS, "load"]):
         parser.add_argument(f"--{name}", nargs="+", choices=choices, default=choices[:2])
     arguments = parser.parse_args()
     verify_golden_digest()

@@ -7,8 +7,14 @@ distances of a site without occupied labels say nothing about its curve.
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
-from protoblend.aggregation.native.simd import view_row
+from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
+from protoblend.aggregation.native.simd import (
+    LANE_COUNT,
+    fill_lanes,
+    load_lanes,
+    sum_lanes,
+    view_row,
+)
 from protoblend.aggregation.peer.rule import BANDWIDTH_RANK
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
@@ -26,6 +32,9 @@ _MAX_PEER_COUNT = 96
 # difference from each other.
 TYPE_SAMPLE_SIZE = 4
 _MAX_DIFFERENCE_RATIO = 1.5
+# The order of its terms changes a sum of squares by much less than this share. Only a comparison
+# that is this close is repeated in the order that defines the result.
+_MAX_ORDER_ERROR = 1e-9
 
 
 def is_scale_between_types(peer_types: Integers) -> bool:
@@ -91,17 +100,22 @@ def _is_curve_typical(
     peers: SiteRows, site: int, member_keys: Integers, feature_weights: Floats
 ) -> bool:
     """Return whether `site` differs from some sites about as much as they do from each other."""
-    outer_evidence = outer_total = inner_evidence = inner_total = 0.0
-    for rank in range(len(member_keys)):
-        member = member_keys[rank] & SITE_MASK
-        evidence, _, _, total = _compare_curves(peers, member, peers, site, feature_weights)
-        outer_evidence, outer_total = outer_evidence + evidence, outer_total + total
-        for key in member_keys[:rank]:
-            evidence, _, _, total = _compare_curves(
-                peers, member, peers, key & SITE_MASK, feature_weights
-            )
-            inner_evidence, inner_total = inner_evidence + evidence, inner_total + total
-    return outer_total * inner_evidence < _MAX_DIFFERENCE_RATIO * inner_total * outer_evidence
+    for is_exact in False, True:
+        outer_evidence = outer_total = inner_evidence = inner_total = 0.0
+        for rank in range(len(member_keys)):
+            member = member_keys[rank] & SITE_MASK
+            outer = _compare_curves(peers, member, peers, site, feature_weights, is_exact)
+            outer_evidence, outer_total = outer_evidence + outer[0], outer_total + outer[3]
+            for key in member_keys[:rank]:
+                inner = _compare_curves(
+                    peers, member, peers, key & SITE_MASK, feature_weights, is_exact
+                )
+                inner_evidence, inner_total = inner_evidence + inner[0], inner_total + inner[3]
+        difference = outer_total * inner_evidence
+        limit = _MAX_DIFFERENCE_RATIO * inner_total * outer_evidence
+        if abs(difference - limit) > _MAX_ORDER_ERROR * limit:
+            break
+    return difference < limit
 
 
 @compile_subroutine
@@ -109,23 +123,37 @@ def _is_curve_similar(
     queries: SiteRows, query: int, peers: SiteRows, site: int, feature_weights: Floats
 ) -> bool:
     """Return whether each site's shared classes predict the other's better than a constant."""
-    _, own_variance, peer_variance, residual_variance = _compare_curves(
-        queries, query, peers, site, feature_weights
-    )
-    return residual_variance < min(own_variance, peer_variance)
+    for is_exact in False, True:
+        _, own_variance, peer_variance, residual_variance = _compare_curves(
+            queries, query, peers, site, feature_weights, is_exact
+        )
+        limit = min(own_variance, peer_variance)
+        if abs(residual_variance - limit) > _MAX_ORDER_ERROR * limit:
+            break
+    return residual_variance < limit
 
 
 @compile_subroutine
 def _compare_curves(
-    queries: SiteRows, query: int, peers: SiteRows, site: int, feature_weights: Floats
+    queries: SiteRows,
+    query: int,
+    peers: SiteRows,
+    site: int,
+    feature_weights: Floats,
+    is_exact: bool,
 ) -> tuple[float, float, float, float]:
-    """Return a weight, and its products with the variances of both curves and their difference."""
+    """Return a weight, and its products with the variances of both curves and their difference.
+
+    Unless `is_exact`, the same terms are added in vectors, and so in another order.
+    """
     dimension = len(feature_weights)
+    vector_stop = 0 if is_exact else dimension - dimension % LANE_COUNT
     evidence = own_variance = peer_variance = residual_variance = 0.0
+    own_sums = peer_sums = residual_sums = fill_lanes(0.0)
     weights, peer_weights = queries.weights[query], peers.weights[site]
     # A variance is a sum over pairs of classes, in which each site's offset cancels.
     for upper in range(CLASS_COUNT):
-        for lower in range(upper):
+        for lower in range(upper if weights[upper] * peer_weights[upper] > 0 else 0):
             weight = weights[upper] * peer_weights[upper] * weights[lower] * peer_weights[lower]
             if weight == 0:
                 continue
@@ -134,11 +162,38 @@ def _compare_curves(
             own_lower = view_row(queries.addresses[query, lower], dimension)
             peer_upper = view_row(peers.addresses[site, upper], dimension)
             peer_lower = view_row(peers.addresses[site, lower], dimension)
-            for index in range(dimension):
-                factor = weight * feature_weights[index] * feature_weights[index]
-                step = np.float64(own_upper[index]) - own_lower[index]
-                peer_step = np.float64(peer_upper[index]) - peer_lower[index]
-                own_variance += factor * (step * step)
-                peer_variance += factor * (peer_step * peer_step)
-                residual_variance += factor * ((step - peer_step) * (step - peer_step))
-    return evidence, own_variance, peer_variance, residual_variance
+            for index in range(0, vector_stop, LANE_COUNT):
+                own_sums, peer_sums, residual_sums = _add_squares(
+                    (own_sums, peer_sums, residual_sums),
+                    weight,
+                    load_lanes(feature_weights, index),
+                    load_lanes(own_upper, index) - load_lanes(own_lower, index),
+                    load_lanes(peer_upper, index) - load_lanes(peer_lower, index),
+                )
+            for index in range(vector_stop, dimension):
+                own_variance, peer_variance, residual_variance = _add_squares(
+                    (own_variance, peer_variance, residual_variance),
+                    weight,
+                    feature_weights[index],
+                    np.float64(own_upper[index]) - own_lower[index],
+                    np.float64(peer_upper[index]) - peer_lower[index],
+                )
+    own_variance, peer_variance = (
+        own_variance + sum_lanes(own_sums),
+        peer_variance + sum_lanes(peer_sums),
+    )
+    return evidence, own_variance, peer_variance, residual_variance + sum_lanes(residual_sums)
+
+
+@compile_inline
+def _add_squares(
+    sums: tuple[float, float, float],
+    weight: float,
+    feature_weight: float,
+    step: float,
+    peer_step: float,
+) -> tuple[float, float, float]:
+    """All arguments but `weight` may be lanes."""
+    factor, residual = weight * feature_weight * feature_weight, step - peer_step
+    own_sum, peer_sum = sums[0] + factor * (step * step), sums[1] + factor * (peer_step * peer_step)
+    return own_sum, peer_sum, sums[2] + factor * (residual * residual)
