@@ -172,6 +172,11 @@ class RoundJob:
         )
 
     def _release_round(self, task: asyncio.Task[None]) -> None:
+        # The task keeps its `CancelledError` until it is read, and that refers back to this job.
+        if task.cancelled():
+            with contextlib.suppress(asyncio.CancelledError):
+                task.result()
+        self._kernel_failures.clear()
         self.loaded, self._queue = None, TileQueue()
         self._is_attempted.set()
         self._end_first_pass()

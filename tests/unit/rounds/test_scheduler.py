@@ -2,6 +2,8 @@
 
 import asyncio
 import functools
+import gc
+import weakref
 from types import SimpleNamespace
 
 import pytest
@@ -363,3 +365,29 @@ async def test_no_job_starts_early_while_uploads_keep_arriving(node):
         node.scheduler.schedule_shards()
         node.clock.seconds += 0.1
     assert node.jobs == []
+
+
+@pytest.mark.parametrize("moment", ["preparing", "computing", "failed", "idle"])
+async def test_a_discarded_job_frees_its_board_without_the_garbage_collector(
+    node, moment, monkeypatch
+):
+    """The compute process collects cycles rarely, and a board can take a gigabyte."""
+    # pytest would keep the logged traceback.
+    monkeypatch.setattr(job_module.logger, "disabled", True)
+    node.errors += [MemoryError()] * (moment == "failed")
+    gate = Gate(node.pool, "run") if moment == "preparing" else None
+    gc.disable()
+    try:
+        job = await node.close_round()
+        await (gate.wait_until_reached() if gate else job.wait_until_loaded())
+        if moment in ("failed", "idle"):
+            await job.wait_for_assigned_sites()
+        references = weakref.ref(job.board), weakref.ref(job.loaded or job.board)
+        await node.close_round()
+        if gate:
+            gate.open()
+        node.scheduler.release_retired_job(node.jobs.pop(0))
+        del job
+        await wait_until(lambda: not any(reference() for reference in references), 2)
+    finally:
+        gc.enable()
