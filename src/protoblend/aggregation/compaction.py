@@ -5,6 +5,7 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
+from protoblend.aggregation.native.simd import get_address, prefetch_row
 from protoblend.aggregation.sites import TileBlends
 from protoblend.protocol.blends import COMPACT_HEADER_ROW_COUNT
 from protoblend.protocol.limits import CLASS_COUNT
@@ -92,6 +93,8 @@ def _compact_rows(rows: Rows, factors: Floats, bounds: Rows, levels: Levels) -> 
     resolved_count = 0
     for row in range(len(rows)):
         values, row_levels, previous_levels = rows[row], levels[row], levels[max(row - 1, 0)]
+        # The next site's rows follow these, and a tile's rows exceed the L2 cache.
+        prefetch_row(get_address(values) + CLASS_COUNT * values.nbytes, len(values))
         for index in range(len(values)):
             level = np.int32((np.float64(values[index]) - minimums[index]) * factors[index] + 0.5)
             row_levels[index] = min(level, np.int32(_MAX_LEVEL))

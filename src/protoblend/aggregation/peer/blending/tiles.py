@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.matrices import CLASS_COLUMN_COUNT, allocate_class_rows
 from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
-from protoblend.aggregation.native.simd import allocate_aligned, prefetch_row
+from protoblend.aggregation.native.simd import allocate_aligned, get_address, prefetch_row
 from protoblend.aggregation.peer.blending.alignment import (
     Alignment,
     align_blend,
@@ -229,6 +229,10 @@ def _sum_class(
     )
     for query in range(start, stop):
         count = counts[query]
+        # The next query's outputs are a whole blend away, which the CPU does not predict.
+        if query + 1 < stop and counts[query + 1] > 0:
+            prefetch_row(get_address(rows[query + 1, label]), rows.shape[2])
+            prefetch_row(get_address(work.couplings[query + 1, label]), CLASS_COLUMN_COUNT)
         support[query, label] = work.dominant_weights[query, label] = 0.0
         if count > 0:
             weights, fields = tile.weights[label, query, :count], tile.neighborhoods[query]
