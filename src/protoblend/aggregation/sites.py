@@ -270,7 +270,8 @@ def sample_irregularly(sites: Integers, max_count: int) -> Integers:
 
 def invert_counts(sample_counts: Floats) -> Floats:
     """Return each prototype's variance in units of one sample's. Support is 1 over a blend's."""
-    return 1 / np.clip(sample_counts, 1, SAMPLE_COUNT_CAP)
+    counts = np.clip(sample_counts, 1, SAMPLE_COUNT_CAP)
+    return np.divide(1, counts, out=counts)
 
 
 def invert_shared_counts(table: SiteTable) -> Floats:

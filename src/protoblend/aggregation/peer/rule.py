@@ -92,9 +92,10 @@ class Holders(NamedTuple):
     squared_norms: Floats
 
 
-def compute_reliabilities(sample_counts: Floats, parameters: PeerParameters) -> Floats:
-    """Return the weight of each prototype as evidence: 0 for an absent class, at most 1."""
-    return sample_counts / np.maximum(sample_counts + parameters.half_weight_samples, 1.0)
+def write_reliabilities(sample_counts: Floats, parameters: PeerParameters, output: Floats) -> None:
+    """Write the weight of each prototype as evidence: 0 for an absent class, at most 1."""
+    np.add(sample_counts, parameters.half_weight_samples, out=output)
+    np.divide(sample_counts, np.maximum(output, 1.0, out=output), out=output)
 
 
 def compute_finite_median(distances: Floats) -> float:

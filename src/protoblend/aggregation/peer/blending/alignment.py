@@ -144,7 +144,6 @@ def align_blend(
     for label in range(CLASS_COUNT):
         is_filled = support[label] > 0
         work.target_addresses[label] = get_address(targets[label]) if is_filled else 0
-        prefetch_row(work.target_addresses[label], targets.shape[1])
         for index in range(
             label * CLASS_COLUMN_COUNT, (label + 1) * CLASS_COLUMN_COUNT, LANE_COUNT
         ):
@@ -156,6 +155,8 @@ def align_blend(
     for index in range(0, work.matrix.size, LANE_COUNT):
         store_lanes(work.inverse, index, load_lanes(work.matrix, index))
     for label in range(0, CLASS_COUNT, CLASS_STEP):
+        # The next site's targets follow these, and a tile's targets exceed the L2 cache.
+        prefetch_row(get_address(targets[label]) + targets.nbytes, CLASS_STEP * targets.shape[1])
         _sum_class_rows(
             work.target_addresses, work.inverse[label:], blend[label:, : targets.shape[1]]
         )

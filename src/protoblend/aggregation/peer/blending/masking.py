@@ -143,7 +143,6 @@ def _measure_classes(
     previous_row = view_row(records[previous]["address"], dimension)
     following_row = view_row(records[following]["address"], dimension)
     last_row = view_row(records[last]["address"], dimension)
-    # One loop hides the latency of each sum's additions.
     to_first = to_previous = to_following = to_last = 0.0
     for index in range(dimension):
         value, weight = np.float64(prototype[index]), feature_weights[index]

@@ -23,11 +23,11 @@ _MEDIAN_SAMPLE_SIZE = 31
 
 def list_uploaded_rows(table: SiteTable, parameters: rule.PeerParameters) -> SiteRows:
     """Return the rows with which the sites of `table` search, weighted by their reliability."""
-    reliabilities = rule.compute_reliabilities(table.sample_counts, parameters)
+    weights = np.empty((len(table.addresses), ROW_COUNT))
+    rule.write_reliabilities(table.sample_counts, parameters, weights[:, :CLASS_COUNT])
+    weights[:, MEAN_ROW] = table.mean_addresses != 0
     return SiteRows(
-        np.column_stack([table.addresses, table.mean_addresses]),
-        np.column_stack([reliabilities, table.mean_addresses != 0]),
-        table.class_masks,
+        np.column_stack([table.addresses, table.mean_addresses]), weights, table.class_masks
     )
 
 
