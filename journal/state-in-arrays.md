@@ -88,8 +88,38 @@ So nine workers cost etcd a third of a core. Forwarding saves that only if an ag
 which adds latency, and moves work from etcd to a state process, which has one core. It was not built. It becomes useful
 at about 30 nodes, where the spacing of batches, which grows with the square of the node count, reaches 0.4 s.
 
-## A wrong benchmark
+## The commit path
+
+Three nodes took one upload at a time, 90 commits a second, on an overloaded machine. A commit cost 15 ms of CPU time over
+all nodes, with their idle work: 7.0 in the state processes, 4.4 in etcd, 2.9 in the storage processes and 1.0 in the
+front ends. In the state process, no function had over 11% of the samples. The largest were socket writes and wake-ups of
+threads: one call to etcd, two to the other aggregators, and three votes.
+
+So the number of commits matters, and not the cost of a receipt. A large fleet's paced batches make about 20 commits a
+second. At 400,000 sites we estimate 0.3 ms of the commit path for each site and round, and 0.03 ms of the state machine.
+
+| Idea | Result |
+|---|---|
+| Keep the name of the record's end file, instead of listing the directory for each vote | 0.7% of the state process's samples. Not built |
+| Convert a batch field by field, with all dictionary lookups in one loop | 1.91 and 2.01 microseconds a receipt against 1.97 and 1.95, and 15% slower for small batches. Not kept. The lookups' cache misses remain |
+| Order the entries without etcd | It would remove about 40% of a commit, and needs an election of our own. Not tried |
+
+## The start of a million sites
 
 `benchmarks/cold_start.py` wrote its round only to etcd. Since the commit record, nodes do not count such entries as
 committed. They were ready after 10 s without them, then confirmed them 1,000 at a time, and had no blend after 88 s. The
 benchmark now writes the commit records too.
+
+**The target of 25 s was missed.** With `--sites 1000000`, twelve nodes on 14 threads that other work also used were ready
+after 13 to 15 s, and had every blend after 48 s. With empty workers they needed 76 s. Each is one run, with the storage and
+compute processes, and the first had a profiler attached. Release 0.3.1's 22 s and 48 s came from another machine, so the two cannot be compared.
+
+| CPU seconds in the first run | An aggregator | A worker | All twelve |
+|---|---|---|---|
+| Compute process: about 60% is the kernel | 28 to 30 | 27 to 30 | 350 |
+| State process | 13 to 15 | 9 to 10 | 128 |
+| Storage process, etcd and the front end | 9 to 10 | 4 | 63 |
+
+Those 541 s fill 14 threads for 39 s, and 25 s would allow 350. So the compute processes alone use the whole budget, and
+the bottleneck is now the kernel. In a state process, the replay took 2 to 4 s, the checkpoint 1 s and the imports 1 s.
+An aggregator spent 2 s on sending the log, because a worker that lags asks every aggregator for the same pages.
