@@ -286,8 +286,83 @@ pooling, 13% page faults, 7% averaging and 7% Python, and nothing else is above 
 SciPy. Without it, loading takes 0.34 s of CPU instead of 0.65. A node checks only the newest
 algorithm version at its start (0.4 s), and another before its first round of that version.
 
+## Fifth attempt: algorithm version 5, at 4,000 and 400,000 sites
+
+The screening of version 4 had made the kernel no faster than NumPy. In a round of 400,000 sites, a node needed 43 CPU
+seconds for its third of the blends, so the kernel alone exceeded the target of 10 s on four cores.
+
+**Method.** A shared Xeon (Sapphire Rapids or later) at a load of 20 to 50, where equal code varied by 40%. So the tables
+give each step's own time from `perf`. Every change kept the golden digests, and the blends and explanations of 391 fleets in
+two versions each. That comparison caught one bug: a selection changed keys that a cold start had cached.
+
+**Roofline** for one site of the load driver's fleet, at 2.8 GHz. It is compared with about 4,500 candidates, and half as many
+peers again are compared for the local scales.
+
+| Step | Work | Microseconds |
+|---|---|---|
+| Products and pooling | 21,000 pairs of rows, at 2 and 0.5 cycles | 19 |
+| Keys | 7,000 divisions at 2 cycles | 5 |
+| Sums | 650 rows at 18 cycles | 4 |
+| Alignment | 21 by 21 by 256, without fused operations | 3 |
+| Memory | About 100 KB at 10 GB/s | 10 |
+| Total | | 41 |
+
+For 4,000 typical sites the same sum is 0.15 s, of which the products and keys are 0.10 s.
+
+**Each change by itself.** Microseconds for each site at 400,000, and milliseconds for the round at 4,000.
+
+| Change | Step | 400,000 | 4,000 |
+|---|---|---|---|
+| Prove a class clean from the 8-bit levels, and screen exactly only without a proof | screening | 102 to 14 | 187 to 46 |
+| Sum and screen a cell's 768 sites at once, not 192 | loading holders | 16 to 6 | |
+| | screening | 14 to 11 | |
+| Keep each holder's distance from an earlier site's median | screening | 11 to 6 | 38 to 20 |
+| Apply the room type rules in the selection's pass, and find the nearest keys as they are written | passes over keys | 25 to 14 | |
+| Return early when no peer of another type is left | type rules | 13 to 6 | |
+| Skip the groups without an unfilled class, and rank a batch in vectors | selection | 24 to 14 | |
+| Drop the far keys first, if they are most | selection | | 25 to 17 |
+| Compare no curves where the size of the cohort decides | local scales | 9 to 0 | |
+| Build keys in vectors, with the evidence in the same loop | keys | within the noise | 37 to 31 |
+| Prefetch the next site's outputs | sums | 19 to 15 | 52 to 47 |
+| Compute fleet deviations only if a site asks for them | preparation | | 12 to 0, without such sites |
+| Add curve variances in vectors, and in the defining order only near a tie | all, `small-cohorts` | | 3,880 to 1,750 |
+
+The proof uses two bounds. A level is within half a step of its value. And in each coordinate, two of three rows are at
+least as far from any point as their median is. A fleet of identical sites has no slack for it, and is no faster than before.
+
+**No gain:** 512-bit vectors for the compiler's own loops, tiles of 96 or 384 sites, prefetching the selection's lists or
+four holders ahead, and four masking distances in one loop. Indexing each tag once, a compiled standardization and arrays built in place
+together took the preparation and planning of 400,000 sites from 3.3 s to between 2.1 and 3.0 s.
+
+**Wrong guesses.** I expected the first proof to cost 9 ms at 4,000 sites, and it cost 46: each of 1.5 million short products needs its
+own horizontal sum. I also expected to skip most local scales, because a limit matters only where it binds. It was below the cutoff, or
+might have been, for about 70% of the sites that need one.
+
+**Result,** CPU seconds, median (range). Old and new code ran in turn at 4,000 sites, and side by side at more.
+
+| Case | Before | After | Ratio |
+|---|---|---|---|
+| 4,000 typical, 20 cohorts (9 runs) | 0.74 (0.66 to 1.03) | 0.47 (0.45 to 0.73) | 1.6 |
+| 4,000 typical, one cohort (9 runs) | 0.87 (0.68 to 1.17) | 0.44 (0.44 to 0.70) | 1.6 by the fastest runs |
+| 4,000 full (3 runs, sharing one core) | 1.31 (1.21 to 1.34) | 0.94 (0.94 to 1.04) | 1.4 |
+| Dimension 16, and 1,024 (the same) | 0.33, and 2.55 | 0.26, and 1.82 | 1.3, and 1.4 |
+| A third of 400,000 (3 runs) | 43.4 (42.3 to 44.7) | 20.0 (18.8 to 21.1) | 2.2 |
+| A third of a million (1 run) | 102.6 | 45.7 | 2.2 |
+
+All but the first two rows precede the last changes of the table above. On four threads, a third of 400,000 takes 6.6 s of wall
+time, of which 1.2 s is preparation and planning, and a third of 4,000 takes 0.10 s instead of 0.13.
+Compiling takes 39 s instead of 32, and a start from the cache still takes 1.4 s. Peak memory grew by 1% to 3%.
+
+**Twice the speed is missed at 4,000 sites,** where the kernel takes three times its roofline. A quarter is the products, at
+the CPU's limit. A fifth is Python, copies and page faults, and no other step is above a tenth. At 400,000 sites it takes about three times its roofline too.
+
+**The versions** are one table of flags in `versions.py`. A table of functions would have put every stage's module below the table and
+above it at once, and a compiled kernel can read a flag but cannot call a Python function.
+
 ## Not built
 
+- **Exact pruning by bounds.** In the typical fleet, cohorts are only about twice the distance limit apart. So neither a ball around a
+  tile nor the first half of the dimensions excludes a peer for less than its product costs. This is an estimate.
 - **Symmetry** would halve the products, but only where one node computes both sites of a pair. A
   node has 1/3 to 1/15 of the sites, so it would save 1/6 to 1/30, and it needs quadratic memory.
 - **Pruning by partial distances** needs peers grouped by cohort, which conflicts with grouping them
