@@ -4,7 +4,7 @@
 
 Drift between days is the largest part of the error on Wi-CaL: an earlier prototype measured 0.24 from the rows' noise, and 0.73 with
 drift. The aim was an MAE of 0.85 with 10 labels and 0.75 with 100, from about 1.3 and 0.9. **That failed.** What remains lowers the error by
-0.03 to 0.05.
+about 0.03, and not in every benchmark.
 
 ## Method
 
@@ -35,6 +35,9 @@ several recordings. I looked for them in the unlabelled rows.
 On the second seed, the chosen pair gave -0.030, -0.024, -0.032 and -0.043 with 3, 10, 30 and 100 labels. It cost 0.071 with labels of low counts alone,
 0.019 on WiCount and at most 0.004 on a generator. So the gain is small and not free. I kept it because it also holds for answers to label requests, which is how
 sites should be labelled. The offset's weight in the product falls a little faster with few labels than in these runs.
+
+The full benchmarks, which also include [the deleted rules](model-ablation.md), agree only in part. Without a blend, seed 4 at 300 rows an hour went from 1.40, 1.16 and 0.96 to 1.36, 1.14 and 0.91
+with 10, 30 and 100 labels. Seed 0 at 1,200 rows an hour went from 1.17 to 1.15 with 30 labels, but from 0.92 to 0.94 with 100.
 
 ## Failures
 

@@ -142,7 +142,15 @@ periods. Two more shares show a fuller room: the rows beyond the curve before it
 
 The tests then showed what my search had missed: it had few sites without a blend. There, no second curve widens a doubtful interval, and 3% to 5% of the `ok` rows of
 `motion` were wrong. The product therefore doubles the risks without a blend, keeps the earlier limit of four counts in an interval, and weighs counts that are too high by 1.4, not 0.9. Those changes
-give back part of the gain. [Accuracy](../docs/accuracy.md#harm-and-the-status-ok) has the result on fresh seeds.
+give back part of the gain.
+
+The search had also halved the risk of a fuller room where no peer has a far higher class. The fresh seed 4 refuted that, so I deleted the term. Seed 4 is therefore no longer a clean test.
+
+| Factor where no peer has a far higher class | Same room, 30 | Same, 100 | Same, 4 answers | Other, 10 | Other, `low` |
+|---|---|---|---|---|---|
+| 0.5 | 23 / 0.2 | 63 / 0.1 | 27 / 0.6 | 4 / 2.3 | 15 / 7.6 |
+| **1** | 20 / 0.2 | 55 / 0.1 | 22 / 0.7 | 4 / 1.7 | 14 / 3.0 |
+| 2 | 17 / 0.2 | 47 / 0.2 | 14 / 1.1 | 4 / 1.3 | 12 / 0.3 |
 
 The limit is the room that is fuller than its labels. A room for 10 with labels up to 4 looks like a fully labelled room for 5 in every signal that I saved, at least on some days. Each
 rule that made most rows `ok` in the second had several percent wrong in the first. `capacity` declares the difference.

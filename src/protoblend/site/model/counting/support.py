@@ -19,8 +19,6 @@ _MAX_OK_ERROR, _SMALL_ROOM_CAPACITY = 3, 10
 _MAX_WIDTH = 3.9
 # The share of the occupied rows at the highest label, until the site has unlabelled rows.
 _PRIOR_TOP_SHARE = 0.5
-# That share counts less for a count that no peer has exceeded by far.
-_PEER_RANGE_FACTOR = 0.5
 
 
 class Support(NamedTuple):
@@ -79,9 +77,8 @@ def estimate_support(
     may_be_fuller = ~may_be_higher & (far_counts <= data.max_count)
     # Only a very clear signal would show a fuller room, because adapting lowers all counts.
     may_be_fuller &= local.compute_step_sizes(counts) < parameters.clear_step_size
-    exceeds_peers = (far_counts > main.max_known_count) & (main is not local)
-    fuller_risks = (
-        parameters.top_risk * evidence.top_share * np.where(exceeds_peers, _PEER_RANGE_FACTOR, 1)
+    fuller_risk = (
+        parameters.top_risk * evidence.top_share
         + parameters.unadapted_risk * evidence.unadapted_share
         + parameters.blend_risk * evidence.blend_share
     )
@@ -91,7 +88,7 @@ def estimate_support(
     return Support(
         parameters.low_risk * variances * may_be_lower,
         parameters.high_risk * variances * may_be_higher * (counts > 0),
-        factor * fuller_risks * may_be_fuller * (counts > 0),
+        np.where(may_be_fuller & (counts > 0), factor * fuller_risk, 0),
         is_possible,
         scale,
     )
