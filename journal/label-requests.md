@@ -69,6 +69,12 @@ earlier answer between its lines, or been refused for its gaps. I considered rec
 of five minutes, but a door counter's export looks the same. The site now stores the last 256 requests that it has handed out. A file whose
 periods are all among them removes nothing between them.
 
+## Result
+
+[The final table](../docs/accuracy.md#label-requests) meets the aims for occupied rows, and misses that for empty ones. Its baseline refutes my expectation: with periods of
+five minutes, an empty one and three random occupied ones give 0.96, against 0.91 for requests. The earlier gap of 1.48 to 1.29 was for periods of two minutes. What the choice
+adds is that nobody has to know when the room was empty or occupied, and the number of requests that are worth asking.
+
 ## Cost
 
 Choosing reads at most 20,000 recorded rows. With a full history of 15, 105 or 1,024 features, it took 0.3 to 0.6 s of CPU time on a busy machine,
