@@ -39,6 +39,9 @@ sites should be labelled. The offset's weight in the product falls a little fast
 The full benchmarks, which also include [the deleted rules](model-ablation.md), agree only in part. Without a blend, seed 4 at 300 rows an hour went from 1.40, 1.16 and 0.96 to 1.36, 1.14 and 0.91
 with 10, 30 and 100 labels. Seed 0 at 1,200 rows an hour went from 1.17 to 1.15 with 30 labels, but from 0.92 to 0.94 with 100.
 
+A later run found one more cost. On `latent` with `correlated`, the runs' residuals raise the MAE from 0.650 to 0.675, and the empty room's offset changes nothing. The aim of no loss
+on any generator is therefore missed too. `Parameters.run_drift_weight = 0` removes that cost, and the gain of about 0.04 with answers.
+
 ## Failures
 
 - **The line** gained on every recording, but it assumes the shape of the curve. Four tests failed in which a count is a linear function of the
