@@ -134,7 +134,9 @@ shows the revision, a second that its entry is written, and a third that the las
 Release 0.3.1 also applied entries before they were witnessed, and needed rules to notice one that etcd had undone. An
 upgraded node applies only witnessed entries, and reads them again after the witnesses have answered. That costs one more
 read for each page, and only until the level rises. With 4,000 sites in rounds of 10 s, on a busy machine, the median
-receipt took 0.4 s at level 4, against 0.12 s with 0.3.1 (one run each). No site missed a round.
+receipt took 0.4 s at level 4, against 0.12 s with 0.3.1 (one run each), and no site missed a round.
+With one aggregator still on 0.3.1, a run on a starved machine dropped handshakes and had up to 732 sites miss a round. On a
+quieter one, the same mix missed none, with a median of 0.08 to 0.12 s.
 
 The copy for `recover` lags by half a second, because etcd's own log still has the newest entries. Commits that a process of
 0.3.1 made on a full disk are in no copy. `recover` of 0.3.1 reads those, and the output says so.
