@@ -142,8 +142,21 @@ def list_children(pid):
 
 
 def _read_usage(pid):
-    """Return the CPU seconds and the proportional set size in bytes."""
+    """Return the CPU seconds and the proportional set size in bytes, with any boards."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
     size_kib = next(int(line.split()[1]) for line in lines if line.startswith("Pss:"))
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), size_kib * 1024
+    return (int(fields[11]) + int(fields[12])) / os.sysconf(
+        "SC_CLK_TCK"
+    ), size_kib * 1024 + _measure_boards(pid)
+
+
+def _measure_boards(pid):
+    """Return the bytes of a compute process's memory files, which no process maps."""
+    sizes = {}
+    if b"node.compute.main" in Path(f"/proc/{pid}/cmdline").read_bytes():
+        for path in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if "memfd:blends-" in os.readlink(path):
+                    sizes[path.stat().st_ino] = 512 * path.stat().st_blocks
+    return sum(sizes.values())

@@ -189,7 +189,9 @@ class LongPolls:
         for start in range(0, len(polls), _BATCH_SIZE):
             batch = self._batches[batch_id := next(self._batch_ids)] = polls[start:][:_BATCH_SIZE]
             items = [(p.authorization, p.site_id, p.checked is _UNCHECKED) for p in batch]
-            self._send_message(messages.CheckPolls(batch_id, is_lazy, items))
+            self._send_message(
+                messages.CheckPolls(batch_id, is_lazy * self._status.open_round, items)
+            )
 
     def _apply_checks(self, checks: messages.PollChecks) -> None:
         due_polls = []
@@ -318,7 +320,8 @@ class LongPolls:
                     self._boards[board_status.round] = _OpenBoard(BoardReader(board_status))
                 except OSError as error:
                     # Polls then ask the compute process one by one.
-                    logger.info("cannot open the blends of round %d: %s", board_status.round, error)
+                    if status.started_round != previous.started_round:
+                        logger.info("cannot open board %d: %s", board_status.round, error)
         for board in old_boards.values():
             for poll in itertools.chain.from_iterable(board.polls.values()):
                 self._queue_check(poll)

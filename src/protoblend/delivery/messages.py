@@ -16,8 +16,8 @@ class CheckPolls(Call):
     """Answered by `PollChecks`, after a read of the log that begins after this arrives."""
 
     batch_id: int
-    # Whether the read can wait for the follower's next one, because no blend is due.
-    is_lazy: bool
+    # While this round is open, no blend is due, so the follower's next read suffices. 0 if one is.
+    lazy_round: int
     # The Authorization header, the site in the path, and whether it counts toward the rate limit.
     polls: list[tuple[str, str, bool]]
 

@@ -54,7 +54,8 @@ class PollChecker:
         if len(refusals) == len(verdicts):
             return PollChecks(batch.batch_id, CheckedState(), None, refusals)
         try:
-            state = await follower.synchronize_blends(batch.is_lazy and all(verdicts))
+            is_lazy = all(verdicts) and batch.lazy_round == follower.state.round
+            state = await follower.synchronize_blends(is_lazy)
         except ProblemError as error:
             failure = Failure.from_error(error)
             refusals = [item if isinstance(item, Failure) else failure for item in verdicts]

@@ -53,7 +53,7 @@ class Node:
         )
         self.is_stale, self.computed_round, self.status = False, 0, ComputeStatus()
         self.open_site_ids, self.revoked_site_ids, self.checked_count = set(), set(), 0
-        self.is_log_readable = asyncio.Event()
+        self.is_log_readable, self.lazy_flags = asyncio.Event(), []
         self.is_log_readable.set()
         # By (round, site_id): the future of a lookup, or None for a request on a board.
         self.requests, self.boards = {}, {}
@@ -113,6 +113,7 @@ class Node:
             listener(b"")
 
     async def synchronize_blends(self, is_lazy):
+        self.lazy_flags.append(is_lazy)
         await self.is_log_readable.wait()
         if self.failure:
             raise UnavailableError(self.failure)
@@ -188,6 +189,16 @@ async def test_the_version_is_chosen_only_after_the_read_of_the_log(node, is_tru
     node.is_log_readable.set()
     await run_iterations()
     assert list(node.requests) == [(2, "a")]
+
+
+@pytest.mark.parametrize("has_closed", [False, True])
+async def test_a_poll_starts_a_read_of_the_log_only_if_its_blend_may_be_due(node, has_closed):
+    node.start_poll("a", is_trusted=True)
+    node.polls.send_lazy_checks()
+    if has_closed:
+        node.close_round("a")
+    await run_iterations()
+    assert node.lazy_flags == [not has_closed]
 
 
 async def test_a_second_close_during_the_computation_causes_no_second_reply(node):
