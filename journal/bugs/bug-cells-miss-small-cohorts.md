@@ -23,5 +23,9 @@ Share of the classes of all pairs that are filled, with `candidate_count` 128:
 | 6,000 | 1,200 | 95.3% | 99.61% |
 | 6,000, of which 2,900 are references | 300 | 95.6% | 99.94% |
 
+At full size, the first version of this fix gained little. Of 400 sites among the 50,000 above, all pairs filled 17.43 classes,
+version 4 filled 14.70, and the links 15.19. A third of the sites were linked, but too noisy to count as remote, so they kept their
+ordinary cell. Every linked site now uses its component's list, which gives 17.19. Preparing that fleet takes 7.9 CPU seconds instead of 2.3.
+
 **Test.** `test_search_by_cells_fills_the_classes_of_many_small_cohorts` in
 `tests/unit/aggregation/test_unrelated_cohorts.py`.

@@ -2,9 +2,10 @@
 
 import pytest
 
+from benchmarks.kernel import FLEET_KINDS, generate_uploads
 from protoblend.aggregation import aggregate
 from tests.support.linear_sites import BUS_TAGS, HOTEL_TAGS, create_cohort, create_linear_upload
-from tests.unit.aggregation.fleets import generate_fleet, prepare_round
+from tests.unit.aggregation.fleets import compute_blends, generate_fleet, prepare_round
 
 
 def check_bus_blends(buses, other_uploads):
@@ -112,3 +113,12 @@ def test_search_by_cells_fills_the_classes_of_many_small_cohorts():
         for parameters in ({}, {"all_pairs_limit": 0, "candidate_count": 128})
     )
     assert searched[exact].mean() > 0.995
+
+
+def test_search_by_cells_links_noisy_sites_that_are_not_remote():
+    uploads = generate_uploads(4000, False, FLEET_KINDS["small-cohorts"], seed=0, dimension=64)
+    exact, searched = (
+        sum(len(blend.classes) for blend in compute_blends(uploads, parameters=parameters).values())
+        for parameters in ({}, {"all_pairs_limit": 0, "candidate_count": 128})
+    )
+    assert searched > 0.97 * exact, searched / exact

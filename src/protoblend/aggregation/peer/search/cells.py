@@ -223,6 +223,9 @@ class Cells:
             keys = self._remote_search.find_nearest(queries.select_sites(remote), thread_count)
             cells[remote] += keys & SITE_MASK
         if self._link_lists:
+            # Links apply to every site that a remote list could hold.
+            radii = _compute_remote_radii(units, self._min_remote_radius) / _REMOTE_OVERLAP
+            remote = np.flatnonzero(distances > radii)
             links = reference_indices[remote]
             others = remote[links < 0]
             rows, noise = queries.select_sites(others), relative_noise[others]
