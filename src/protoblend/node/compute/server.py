@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import gc
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
@@ -38,6 +39,7 @@ from protoblend.rounds.scheduler import Scheduler
 from protoblend.rounds.state_copy import StateCopy, UploadReader
 from protoblend.rounds.upload_cache import UploadCache
 from protoblend.runtime.cpus import get_cpu_count
+from protoblend.runtime.memory import release_free_memory
 from protoblend.runtime.tasks import Signal, run_periodically, spawn_task
 from protoblend.serving.ipc import garbage
 from protoblend.serving.ipc.messages import Failure
@@ -129,6 +131,10 @@ class ComputeServer:
 
     async def _verify_kernel(self) -> None:
         await self._kernel.verify_kernel()
+        # Loading the compiled kernel leaves about 25 MB of garbage.
+        gc.unfreeze()
+        gc.collect()
+        release_free_memory()
         self.record_progress()
 
     async def _publish_status(self) -> None:
