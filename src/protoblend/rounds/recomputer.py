@@ -20,8 +20,14 @@ _EXTRA_SITE_COUNT = 256
 
 class BlendRecomputer:
     def __init__(
-        self, copy: StateCopy, inputs: RoundInputs, pool: ComputePool, cache: AsyncBlendCache
+        self,
+        node_name: str,
+        copy: StateCopy,
+        inputs: RoundInputs,
+        pool: ComputePool,
+        cache: AsyncBlendCache,
     ) -> None:
+        self._node_name = node_name
         self._copy = copy
         self._inputs = inputs
         self._pool = pool
@@ -78,7 +84,13 @@ class BlendRecomputer:
             del self._batches[round_number], self._requested[round_number]
 
     def _find_absent_sites(self, round_number: int) -> set[str]:
-        """Return some of the sites that have taken part in no later round."""
-        state = self._copy.state
-        is_absent = state.latest_rounds.rows["round"] == round_number
-        return set(state.sites.names.sites.list_values(is_absent.nonzero()[0][:_EXTRA_SITE_COUNT]))
+        """Return some of this node's sites that have taken part in no later round.
+
+        They will ask this node. If every node read the others' too, slow disks would delay all.
+        """
+        state, owners = self._copy.state, self._copy.owners
+        indexes = (state.latest_rounds.rows["round"] == round_number).nonzero()[0]
+        site_ids = state.sites.names.sites.list_values(
+            indexes[: _EXTRA_SITE_COUNT * len(owners.serving_nodes)]
+        )
+        return {item for item in site_ids if owners.get_owner_name(item) == self._node_name}

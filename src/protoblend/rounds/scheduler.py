@@ -25,6 +25,7 @@ _TAKEOVER_FACTOR = 2.0
 _TAKEOVER_MARGIN_SECONDS = 1.0
 # More than one accumulates only if rounds close faster than their blends are cached.
 _MAX_RETIRED_JOB_COUNT = 8
+_MAX_RUNNING_RETIRED_COUNT = 4
 # An early job starts at most this long before the close: a margin, and a generous CPU time.
 _EARLY_MARGIN_SECONDS = 0.75
 _EARLY_CPU_SECONDS_PER_SITE = 0.0005
@@ -126,9 +127,9 @@ class Scheduler:
         return [*self._retired_jobs, self._job] if self._job else []
 
     def _retire_job(self, job: RoundJob) -> None:
-        """If rounds close faster than they are computed, only the oldest job goes on."""
+        """If rounds close faster than they are computed, only the oldest few jobs go on."""
         job.retire()
-        if not all(other.task.done() for other in self._retired_jobs):
+        if sum(not other.task.done() for other in self._retired_jobs) >= _MAX_RUNNING_RETIRED_COUNT:
             job.task.cancel()
         if len(self._retired_jobs) == _MAX_RETIRED_JOB_COUNT:
             self.release_retired_job(self._retired_jobs[0])

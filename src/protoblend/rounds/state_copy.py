@@ -19,6 +19,9 @@ from protoblend.storage.segments import SegmentKey
 
 UploadReader = Callable[[list[PayloadKey]], Awaitable[dict[bytes, bytes]]]
 
+# The state process repeats a direct read that is slow. For a few uploads, it costs less than that.
+_MIN_DIRECT_READ_COUNT = 256
+
 
 class StateCopy:
     def __init__(self, channel: RpcChannel, read_local_uploads: UploadReader) -> None:
@@ -61,7 +64,8 @@ class StateCopy:
 
     async def read_uploads(self, keys: list[PayloadKey], *, retain: bool) -> dict[bytes, bytes]:
         """Return the payloads by digest, except lost ones. Raises `UnavailableError`."""
-        payloads = await self._read_local_uploads(keys)
+        is_bulk = len(keys) >= _MIN_DIRECT_READ_COUNT
+        payloads = await self._read_local_uploads(keys) if is_bulk else {}
         if missing_keys := [key for key in keys if key[1] not in payloads]:
             request = messages.ReadUploads(missing_keys, retain)
             payloads |= await self._channel.call(request, dict[bytes, bytes])

@@ -299,7 +299,10 @@ async def test_the_wait_for_assigned_sites_ends_at_a_failure(node):
     node.errors.clear()
 
 
-async def test_of_rounds_that_close_too_fast_the_oldest_and_the_newest_are_computed(node):
+async def test_of_rounds_that_close_too_fast_the_oldest_and_the_newest_are_computed(
+    node, monkeypatch
+):
+    monkeypatch.setattr(scheduler, "_MAX_RUNNING_RETIRED_COUNT", 1)
     gate, jobs = Gate(node.pool, "run"), []
     for _ in range(3):
         jobs.append(job := await node.close_round())

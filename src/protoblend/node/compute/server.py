@@ -76,7 +76,7 @@ class ComputeServer:
         )
         cache_path = bundle.data_directory / "blend-cache.sqlite"
         cache = AsyncBlendCache(BlendCache(cache_path, self._get_round_identity))
-        recomputer = BlendRecomputer(copy, self._inputs, old_pool, cache)
+        recomputer = BlendRecomputer(name, copy, self._inputs, old_pool, cache)
         self._blends = BlendSource(name, copy, self._scheduler, recomputer, cache, client)
         self._results = results = RoundResults(self._scheduler, recomputer, self._inputs)
         live_nodes = LiveNodes(client, lambda: [node.address for node in copy.conditions.nodes[1:]])
