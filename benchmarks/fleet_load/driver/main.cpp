@@ -44,7 +44,9 @@ static void handle_close(uint64_t round, double close_time) {
 // A site's uploads are evenly spaced over the window, with a random phase.
 static void start_round(uint64_t round, double start_time) {
     const Options& options = get_options();
-    double window_start = std::max(start_time + options.window_start_seconds, get_time());
+    // The first round's handshakes must end before a rate is measured.
+    double offset_seconds = round == options.first_round ? 0 : options.window_start_seconds;
+    double window_start = std::max(start_time + offset_seconds, get_time());
     double window_seconds = start_time + options.window_end_seconds - window_start;
     for (Site& site : sites) {
         double phase = draw_uniform();
