@@ -19,7 +19,7 @@ _HEADER = struct.Struct("<8sI32s")
 _MAX_OVERLAP_COUNT = 8
 _BLOCK_SIZE_BYTES = 4 << 20
 # Records that are at most this far apart share one read.
-_MAX_GAP_SIZE_BYTES = 32 << 10
+_MAX_GAP_SIZE_BYTES = 128 << 10
 
 # Payloads by digest.
 Records = Mapping[bytes, bytes]
@@ -72,8 +72,10 @@ class _BlockReader:
         return None
 
 
-def read_records(descriptor: int, locations: list[Location]) -> Iterator[RawRecord]:
-    groups = _group_locations(locations)
+def read_records(
+    descriptor: int, locations: list[Location], max_gap_size_bytes: int = _MAX_GAP_SIZE_BYTES
+) -> Iterator[RawRecord]:
+    groups = _group_locations(locations, max_gap_size_bytes)
     starts = [group[0][0] - _HEADER.size for group in groups]
     sizes = [max(map(sum, group)) - start for group, start in zip(groups, starts, strict=True)]
     # The device then works on all ranges at once.
@@ -96,12 +98,12 @@ def verify_record(header: bytes, payload: bytes) -> bytes | None:
     return digest if header == _HEADER.pack(RECORD_MAGIC, len(payload), digest) else None
 
 
-def _group_locations(locations: list[Location]) -> list[list[Location]]:
+def _group_locations(locations: list[Location], max_gap_size_bytes: int) -> list[list[Location]]:
     groups: list[list[Location]] = []
     for location in sorted(locations):
         if (
             groups
-            and location[0] - sum(groups[-1][-1]) <= _MAX_GAP_SIZE_BYTES
+            and location[0] - sum(groups[-1][-1]) <= max_gap_size_bytes
             and sum(location) - groups[-1][0][0] <= _BLOCK_SIZE_BYTES
         ):
             groups[-1].append(location)

@@ -53,6 +53,8 @@ _MIN_UNSAVED_SIZE_BYTES = 4 << 20
 _UNSAVED_SIZE_BYTES_PER_RECORD = 320
 _MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")
 _CACHED_TAIL_SIZE_BYTES = 4 << 20
+# Confirmations are scattered, so reading the gaps between them would take much of the bandwidth.
+_CONFIRMED_GAP_SIZE_BYTES = 32 << 10
 
 SegmentKind = Literal["uploads", "manifest", "checkpoint", "manifest-copy", "checkpoint-copy"]
 
@@ -181,7 +183,7 @@ class SegmentStore:
                 # Another thread's eviction would discard the pages that this one has requested.
                 with self._get_lock((key, "confirmation")):
                     _evict_page_cache(file.fileno())
-                    return list(read_records(file.fileno(), locations))
+                    return list(read_records(file.fileno(), locations, _CONFIRMED_GAP_SIZE_BYTES))
 
             expected = {prefix: prefix for prefix in prefixes}
             records = self._iterate_records(key, read_device, index, expected, get_prefix)

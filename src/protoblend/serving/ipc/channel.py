@@ -5,7 +5,9 @@ falls as the load rises.
 """
 
 import asyncio
+import contextlib
 import logging
+import os
 import socket
 import struct
 from collections.abc import Callable
@@ -45,6 +47,7 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
         self._outbox: list[_Sent] = []
         self._buffer = memoryview(bytearray(_INITIAL_BUFFER_SIZE_BYTES))
         self._filled_size_bytes = 0
+        self._is_handling = False
 
     async def connect(self, connection: socket.socket) -> None:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SOCKET_BUFFER_SIZE_BYTES)
@@ -57,6 +60,17 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
             self._loop.call_soon(self._flush_outbox)
         elif len(self._outbox) == _MAX_FRAME_MESSAGE_COUNT:
             self._flush_outbox()
+
+    def exchange_messages(self) -> None:
+        """Send and receive now, instead of after the loop has served every other ready socket."""
+        self._flush_outbox()
+        if self._transport is None or self._transport.is_closing() or self._is_handling:
+            return
+        size_bytes, descriptor = 0, self._transport.get_extra_info("socket").fileno()
+        # The transport finds any failure too.
+        with contextlib.suppress(OSError):
+            size_bytes = os.readv(descriptor, [self.get_buffer(-1)])
+        self._handle_buffer(size_bytes)
 
     def close(self) -> None:
         if self._transport is not None:
@@ -86,9 +100,11 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
                 break
             frame = buffer[offset + _FRAME_HEADER.size : offset + frame_size_bytes]
             offset += frame_size_bytes
+            self._is_handling = True
             for message in self._decode(frame):
                 message_count += 1
                 self._handle_message(message)
+            self._is_handling = False
         self._filled_size_bytes = end - offset
         if offset or buffer is not self._buffer:
             self._buffer[: end - offset] = buffer[offset:end]
@@ -99,12 +115,15 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
     def _resume_reading(self) -> None:
         if self._transport is not None and not self._transport.is_closing():
             self._transport.resume_reading()
-            try:
-                self.buffer_updated(0)
-            except Exception:
-                # As asyncio does after its own call. The buffer still holds handled messages.
-                self.close()
-                raise
+            self._handle_buffer(0)
+
+    def _handle_buffer(self, new_size_bytes: int) -> None:
+        try:
+            self.buffer_updated(new_size_bytes)
+        except Exception:
+            # As asyncio does after its own call. The buffer still holds handled messages.
+            self.close()
+            raise
 
     def _flush_outbox(self) -> None:
         messages, self._outbox = self._outbox, []
