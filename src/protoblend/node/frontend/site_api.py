@@ -5,6 +5,7 @@ decides its answer.
 """
 
 import functools
+import itertools
 import re
 import time
 from collections.abc import Callable
@@ -28,6 +29,8 @@ from protoblend.serving.http.responses import choose_media_type, encode_message
 from protoblend.serving.http.site_operations import BLEND_PATH, ROUND_PATH, UPLOAD_PATH
 from protoblend.serving.ipc import messages
 
+_UPLOADS_PER_EXCHANGE = 32
+
 
 class _UploadKey(NamedTuple):
     site_id: str
@@ -39,6 +42,7 @@ class SiteApi:
     def __init__(self, state: StateClient, admission: UploadAdmission, blends: BlendApi) -> None:
         self._state = state
         self._admission = admission
+        self._upload_counter = itertools.count(1)
         self._watches = NodeWatches()
         self._blends = blends
         handlers: dict[str, dict[bytes, Callable[..., None]]] = {
@@ -119,6 +123,9 @@ class SiteApi:
     def _put_upload(self, request: Request, site_id: str, *texts: str) -> None:
         if not (key := self._parse_upload_key(request, site_id, *texts)):
             return
+        # Receipts that waited behind new uploads would make admission refuse ever more of them.
+        if next(self._upload_counter) % _UPLOADS_PER_EXCHANGE == 0:
+            self._state.channel.exchange_messages()
         status = self._state.status
         if key.round < status.open_round:
             self._admission.admit_replay()

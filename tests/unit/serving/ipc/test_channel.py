@@ -72,3 +72,25 @@ async def test_an_error_in_a_backlog_closes_the_channel_and_repeats_no_message()
     sender.send_message(320)
     await asyncio.gather(sender.closed, receiver.closed)
     assert received == list(range(301))
+
+
+async def test_an_exchange_needs_no_iteration_and_keeps_the_order():
+    received = []
+
+    def handle_message(number):
+        # A reply can start a pipelined request, which exchanges messages again.
+        receiver.exchange_messages()
+        received.append(number)
+
+    sender, receiver = Channel(int, print), Channel(int, handle_message)
+    for channel, connection in zip((sender, receiver), socket.socketpair(), strict=True):
+        await channel.connect(connection)
+    for number in range(1000):
+        sender.send_message(number)
+    sender.exchange_messages()
+    for _ in range(4):
+        receiver.exchange_messages()
+    assert received == list(range(1000))
+    sender.send_message(1000)
+    await wait_until(lambda: len(received) > 1000, interval_seconds=0.01)
+    assert received == list(range(1001))
