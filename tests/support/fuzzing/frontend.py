@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gzip
 import re
+from unittest.mock import Mock
 
 import msgspec
 
@@ -18,7 +19,7 @@ from protoblend.replication.disk import StoreRequest
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.rpc import RpcChannel
 from protoblend.storage.segments import SegmentKey
-from tests.support.fuzzing.protocol import BASE, BLEND, UPLOADS, check_refusal
+from tests.support.fuzzing.protocol import BASE, UPLOADS, check_refusal
 from tests.support.fuzzing.target import Target
 from tests.support.http_connection import open_connection
 
@@ -55,18 +56,21 @@ def check_http(content):
 
 
 class AcceptingState:
-    """A `StateClient` whose state process accepts every token and answers at once."""
+    """A `StateClient` and `BlendApi` that accept every token and answer at once."""
 
     status = messages.Status(1, 2, None, False, 0.0)
 
     def __init__(self):
         self.is_accepted = False
+        self.channel, self.fetches = Mock(), Mock()
 
     def admit_request(self):
         pass
 
-    def fail_call(self, call_id, error):
-        raise AssertionError("every call is answered at once, so no fetch is slow")
+    def start_poll(self, request, site_id, after, wait_seconds, receipt_round):
+        assert min(after + 1, wait_seconds, receipt_round) >= 0
+        self.is_accepted = True
+        request.send_response(204, {})
 
     def run_step(self, request, step, *arguments):
         step(*arguments)
@@ -81,9 +85,6 @@ class AcceptingState:
                 request.send_response(query.failure.code.status, {})
             case messages.ProbeUpload() | messages.PutDigest():
                 handle_reply(messages.ContentRequest(2, query.base and BASE))
-            case messages.GetBlend():
-                self.is_accepted = True
-                handle_reply(messages.BlendReply(BLEND, ""))
             case _:
                 self.is_accepted = True
                 request.send_response(204, {})
@@ -92,7 +93,7 @@ class AcceptingState:
 def check_site_request(content):
     """A site route refuses a request with a 4xx problem, or makes a call that can be decoded."""
     state = AcceptingState()
-    site_api = SiteApi(state, UploadAdmission())
+    site_api = SiteApi(state, UploadAdmission(), state)
 
     def route_request(request):
         try:

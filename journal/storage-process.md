@@ -1,0 +1,98 @@
+# A storage process
+
+## The problem
+
+The state process wrote, sent, received and read back every payload. In an earlier prototype's profile, the three state
+processes spent 474 microseconds on a new 21 KB upload and 735 on an unchanged one. One core each therefore limited a cluster
+to about 6,600 and 3,900 a second. The targets are 16,000 and 20,000 on three nodes of 4 cores, which is 750 and 600
+microseconds for an upload, on all nodes together.
+
+Unless noted, each figure is **one run** on a shared 32-core Xeon with a load average of 15 to 45, from
+`python -m benchmarks.fleet_load --interval 15 --sdk-sites 1`. CPU time is summed over three nodes. Runs at a load average
+above 48 collapsed or timed out, and are left out.
+
+## The roofline
+
+| Step for 21.7 KB | CPU, microseconds | Wall time |
+|---|---|---|
+| SHA-256 | 17 | |
+| Buffered append and fdatasync, in groups of 100; of 10 | 6.9; 13.7 | 15; 41 |
+| The same with direct I/O | 2.6; 9.4 | 10; 36 |
+| A random read from the device: `pread` | 30.5 | 84 |
+| With direct I/O; with Linux AIO | 25.3; 15.2 | 77; 29 |
+| **`POSIX_FADV_WILLNEED` for 100 ranges, then `pread`** | **12.7** | **18** |
+| A front end's Python for one request, with warm caches and no sockets | 107 before; 93 now, and 89 if unchanged | |
+
+An earlier prototype put the roofline of a new upload at 98 to 135 microseconds. An unchanged one also needs two reads and three
+hashes, which are 76.
+
+## The design
+
+The storage process owns the upload segments, their indexes and the payload cache. The state process gives it a batch and the
+membership. It writes the batch, sends it to the other storage processes, and answers once a quorum of disks has.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who replicates? | Each front end | A node of 400,000 sites has 24 front ends with 9 uploads a second each, so every batch would be one upload. Their low priority would delay it |
+| | **The node's storage process** | One batch for each node, at the normal priority |
+| How does a payload reach it? | Shared memory | A cancelled call could free a slot that is being read, and a receipt would name other bytes |
+| | Front end to storage process, with the receipt sent apart | Needs staging, its expiry, and a rule for an order that overtakes its payload |
+| | **Through the state process, which only forwards it** | Chosen against the plan. At 7,000 uploads a second, its channels took about 11% of that process's event loop, without the reads of their sockets. That is 2% of all CPU time. The other two were not built |
+| Which port? | A new one | Every firewall and bundle would change |
+| | **`peer_port`** | One byte before the handshake marks a link, and the state process passes the socket on |
+| Which disk acknowledged? | Ask the state process for each write | Two more calls for each batch |
+| | **The identifier in the last ping, before and after the write** | A ping over 1 s old lets no write count. The entry still names the membership's epoch, and each token's generation |
+| Direct I/O | Rejected | It saves 4 microseconds for each replica, and needs padding or a second write path |
+| Feature level 4 | **The call that manifests use** | `choose_upload_writer` in `wiring.py` is the whole adapter |
+
+The repairer stays in the state process, because it needs the receipts. It calls the store's methods through the same channel.
+
+## What each change gained
+
+| Change | Before | After |
+|---|---|---|
+| The storage process alone, at 5,000 new uploads a second on 4 cores each | State 0.65 ms, all 1.21 | State 0.47, storage 0.35, all **1.45** |
+| Pacing by fleet size, at 700 unchanged uploads a second, with the limit forced | 5.95 ms, p99 0.04 s | 1.85 ms, p99 0.17 s |
+| Receipts overtake new uploads, at 11,000 new ones a second on 2 cores each | 6,018 receipts a second; 23,157 never acknowledged | 7,850; 2,094 |
+
+So the process by itself costs CPU time, and only lifts the limit of one core. A profile showed 30% of it in page faults, so it
+now keeps freed memory until it is idle. These changes were measured only together: that one, requesting all ranges of a
+confirmation at once, hashing without the GIL, sending only the digest of a repeated body, and direct reads by the compute process.
+So was confirming a large batch on the fastest quorum alone, with which the storage processes' time for an unchanged upload fell
+from 0.16 to 0.13 ms.
+
+| 10,000 sites, **2 cores** and 2 front ends for each node | Receipts a second | p99 | CPU, ms: front ends, storage, state, compute, etcd |
+|---|---|---|---|
+| 7,000 new a second | 6,768 | 0.42 s | 0.26, 0.24, 0.17, 0.07, 0.06 |
+| 8,000 new | 7,594 | 0.62 s | 0.24, 0.23, 0.14, 0.06, 0.05 |
+| 10,000 unchanged | 9,878 | 0.47 s | 0.23, 0.13, 0.14, 0.02, 0.05 |
+
+Every upload of these runs was acknowledged; the rate counts only the receipts within the 6 s of the offer. The machine left the
+driver too few cores for nodes of 4.
+
+## The collapse under overload
+
+On another machine with nodes of 4 cores, `1ce30131` gave 6,361, 2,808 and 5,160 receipts a second at 16,000 offered, and 11,222,
+1,877 and 10,880 at 20,000 unchanged. The second runs had heavy steal time. In the best run, half of the requests were refused.
+
+- The driver's sites were still making their standby handshakes. It now connects them over the whole first round.
+- One pass of a saturated front end's loop served up to 1,024 ready sockets, but only 256 replies. Admission counted the waiting
+  receipts as a queue, and limits the queue to the recent completions, so each refusal caused more. A front end now exchanges
+  messages with the state process after every 32 uploads.
+
+Requests that wait in their sockets are still invisible to admission. Above the capacity they wait for over a second, and sites
+then hedge, which adds work.
+
+## What failed
+
+| Trial | Result |
+|---|---|
+| Merging reads only across 32 KB instead of 128 KB | A slow disk got more reads, and `test_workers_load_from_slow_aggregators_after_every_node_restarts` failed. Only confirmations use 32 KB now |
+| Sleeping 25 ms after an upload, so that a front end wakes for several | 0.52 to 0.43 ms, while the unchanged processes fell by 7%. It would slow handshakes, so it was dropped |
+| Pausing the prefetch while CPU time is short | The compute process fell from 0.06 to 0.04 ms, but the run collapsed to 6,498 receipts a second, against 7,594. That was before the fix above, and it was not repeated |
+| Cheaper validation | 13% of a warm request. A real one takes 0.23 ms at saturation and 0.5 to 0.75 at a low rate, so system calls and cold caches matter more than Python's steps |
+
+## Costs
+
+The process takes about 30 MiB. With 4,000 sites, a node's peak PSS was 474 to 491 MiB before the compute process was added,
+against 429 to 447 for 0.3.1. Receipts of a fleet of 200,000 sites or more take up to 150 ms longer.
