@@ -49,3 +49,12 @@ Health at a million sites was timed without uploads, so it leaves out the first 
 | **100** | 3.5, of which 2.1 are the start, the download and two preparations. With `fedproto` 4.6, and with `fedapa` 6.5 |
 
 The rows with 100 sites also had those threads. An explanation of a whole tile would allow a larger sample.
+
+## Bugs
+
+| Bug | Fix |
+|---|---|
+| `site backup` copied every record of the state, and so the sample of unlabelled rows, which the manual said it lacked | The backup omits that group of records, which a state may lack anyway. A test searches the file for each row's bytes |
+| `site restore` ended in a traceback for invalid records behind a valid checksum | Any failure to import them is a `StateError`. The fuzz target `site-backup` found it |
+| `--tag room-type=bus`, spelled like the selector, set a tag without effect. `--unset Capacity` removed nothing | The command refuses another spelling of a setting's name |
+| `sites configure --dry-run` listed sites that were not enrolled, and a selector dropped them silently | The command checks the named sites first |

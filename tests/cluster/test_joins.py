@@ -2,13 +2,16 @@
 
 import itertools
 import secrets
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from protoblend.config.cluster import load_cluster
 from protoblend.protocol.joins import create_join_token
 from tests.support.api_client import ApiClient, create_upload_body
+from tests.support.cluster import run_cli
 
 REFUSED, UNAUTHORIZED = (409, "change_refused"), (401, "unauthorized")
 _site_numbers = itertools.count()
@@ -136,3 +139,38 @@ def test_enrolling_a_joined_site_keeps_its_token_and_shows_none(api):
     assert api.call_admin("POST", "/v1/admin/sites", body) == {}
     assert get_round(api, site_id).message["configuration"] == {"settings": {"room_type": "shop"}}
     assert api.call_admin("GET", f"/v1/admin/sites?prefix={site_id}&shown_to=admin") == []
+
+
+@pytest.mark.parametrize("command", ["restore", "recover"])
+def test_a_new_cluster_keeps_uses_and_settings_and_revives_no_token(
+    start_cluster, new_directory, tmp_path, command
+):
+    """The backup and the only survivor lack the three withdrawals."""
+    local = start_cluster(3)
+    api, option = ApiClient(local.cluster), ("--cluster", local.directory)
+    (token, token_id), (revoked, revoked_id) = add_token(api, 4), add_token(api)
+    devices = kept, revoked_device, deleted_device = [create_device() for _ in range(3)]
+    generations = [join_site(api, token, *device).message["generation"] for device in devices]
+    run_cli("sites", "configure", kept[0], "--capacity", 7, "--tag", "depot=north", *option)
+    run_cli("backup", tmp_path / "backup", "--without-secrets", *option)
+    local.kill_node("node3")
+    run_cli("sites", "join-token", "revoke", revoked_id, *option)
+    run_cli("sites", "revoke", revoked_device[0], *option)
+    run_cli("sites", "delete", deleted_device[0], *option)
+    local.stop()
+    if command == "recover":
+        for name in ("node1", "node2"):
+            shutil.rmtree(local.directory / name / "data")
+        run_cli("recover", new_directory, "--nodes", 1, "--trust-survivor-tokens", *option)
+    else:
+        run_cli("restore", tmp_path / "backup", new_directory, "--nodes", 1, *option)
+    tokens, api = api.tokens, ApiClient(load_cluster(new_directory))
+    api.tokens = tokens
+    settings = get_round(api, kept[0]).message["configuration"]["settings"]
+    assert settings == {"capacity": 7, "other_tags": [["depot", "north"]]}
+    assert join_site(api, revoked, *create_device()).outcome == UNAUTHORIZED
+    for device, generation in zip(devices[1:], generations[1:], strict=True):
+        assert get_round(api, device[0]).outcome == UNAUTHORIZED
+        assert join_site(api, token, *device, generation=generation).outcome == REFUSED
+    assert [join_site(api, token, *create_device()).outcome for _ in range(2)] == [200, REFUSED]
+    assert get_use_count(api, token_id) == 4

@@ -7,7 +7,14 @@ import os
 
 import pytest
 
-from protoblend import AuthenticationError, JoinToken, Site, StateError, create_encoder
+from protoblend import (
+    AsyncSiteClient,
+    AuthenticationError,
+    JoinToken,
+    Site,
+    StateError,
+    create_encoder,
+)
 from protoblend.config.cluster import load_cluster
 from protoblend.site.joining import IDENTITY_FILE
 from tests.support.agent_rows import FEATURE_COUNT, draw_features
@@ -176,3 +183,34 @@ def test_a_restore_keeps_settings_and_join_tokens_and_a_lost_site_joins_again(
     tokens = run_cli_json("sites", "join-token", "list", "--cluster", new_directory)
     expected = {kept["token_id"]: 2}
     assert {item["token_id"]: item["use_count"] for item in tokens} == expected
+
+
+def test_a_join_whose_reply_is_lost_costs_one_use_after_a_restart(
+    api, token, open_site, monkeypatch
+):
+    join_cluster = AsyncSiteClient.join_cluster
+
+    async def lose_reply(*arguments):
+        await join_cluster(*arguments)
+        raise ConnectionResetError
+
+    with open_site("unanswered") as site, monkeypatch.context() as patch:
+        patch.setattr(AsyncSiteClient, "join_cluster", lose_reply)
+        with pytest.raises(ConnectionResetError):
+            site.send_upload()
+    assert get_use_count(api, token) == 1
+    with open_site("unanswered") as site:
+        assert site.send_upload().site_id == "unanswered"
+    assert get_use_count(api, token) == 1
+
+
+def test_an_unreadable_join_token_is_reported_once(api, tmp_path):
+    options = {"ca": api.cluster.ca_path, "encoder": create_encoder(3), "state_directory": tmp_path}
+    token = JoinToken((tmp_path / "missing").read_text)
+    with (
+        Site("unread", token, api.cluster.urls, **options) as site,
+        pytest.raises(
+            AuthenticationError, match=r"^401 unauthorized: cannot read the token: \[Err"
+        ),
+    ):
+        site.send_upload()

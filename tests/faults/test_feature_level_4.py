@@ -11,9 +11,11 @@ from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.config.cluster import load_cluster
 from protoblend.control.log.interface import CompactedError
 from protoblend.control.state.commands import FEATURE_LEVEL
+from protoblend.protocol.joins import create_join_token
 from tests.faults.conftest import delete_wal_files
 from tests.faults.test_hidden_rollbacks import check_receipt, restart_without_node1
 from tests.faults.test_lost_majority import restore_old_checkpoints
+from tests.support.api_client import ApiClient
 from tests.support.cluster import MANUAL_ROUND_SECONDS, print_node_logs, run_cli, wait_until
 from tests.support.faults import disks
 from tests.support.faults.cluster import FaultCluster
@@ -79,6 +81,38 @@ async def test_status_names_the_worker_that_blocks_the_upgrade_and_the_remedy(cl
 
     await wait_until(is_upgraded)
     assert "upgrade" not in run_cli("status", *option).stdout
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.parametrize("released_names", [(), ("node1",)], ids=["upgraded", "mixed"])
+async def test_fleet_management_is_refused_with_the_cause_and_changes_nothing(cluster, tmp_path):
+    option = "--cluster", cluster.local.directory
+    (path := tmp_path / "sites.csv").write_text("site_id,capacity\nshop,4\n")
+    tokens = await cluster.admin.change_sites(["bus"])
+    audit_log = run_cli("audit", *option).stdout
+    for command in (
+        *("sites join-token create --uses 1", "sites join-token list", "sites list --health"),
+        *("sites join-token revoke 0a", "sites configure bus --mode shadow", "spaces list"),
+        *("spaces replace space --from-site bus", f"sites enroll --file {path}"),
+    ):
+        result = run_cli(*command.split(), *option, expected_status=1)
+        assert "needs feature level 5, but the cluster has level 4" in result.stderr
+    api, join_token = ApiClient(cluster.local.cluster), create_join_token()
+    new_token = {"token": join_token, "max_use_count": 1, "lifetime_seconds": 60}
+    groups = [{"site_ids": ["bus"], "change": {"mode": "shadow"}}]
+    for method, route, *body in (
+        ("PUT", "/v1/joins/shop", {"secret": "a" * 64}),
+        ("POST", "/v1/admin/join-tokens", new_token),
+        ("DELETE", "/v1/admin/join-tokens/0a"),
+        ("PATCH", "/v1/admin/site-settings", {"groups": groups}),
+        ("PUT", "/v1/admin/spaces/space", {"site_id": "bus"}),
+    ):
+        token = api.cluster.admin_token if "admin" in route else join_token
+        response = api.send_request(method, route, *body, token=token, url=api.cluster.urls[1])
+        assert "feature level 5" in response.message["detail"]
+    assert run_cli("audit", *option).stdout == audit_log
+    run_cli("backup", tmp_path / "backup", "--without-secrets", *option)
+    assert await asyncio.to_thread(run_round, cluster.local.cluster, tokens)
 
 
 @pytest.mark.fault_matrix

@@ -1,5 +1,6 @@
 """`protoblend sites configure` and `protoblend sites join-token`."""
 
+import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -43,6 +44,8 @@ CapacityOption = Annotated[
     int | None, typer.Option(min=1, help="The most people that the room holds.")
 ]
 _MAX_WARNING_COUNT = 20
+# By spelling without separators. As a tag key, `room-type` would change no peer.
+_SETTING_NAMES = {n.replace("_", ""): n for n in ("room_type", "hardware", "mode", "capacity")}
 
 
 def configure_sites(
@@ -103,6 +106,9 @@ def configure_sites(
 
     async def configure(client: "FleetClient") -> list[str]:
         selected_ids = list(named)
+        if named and (dry_run or has_filter or percent is not None):
+            # The cluster refuses only the unknown sites that it is sent.
+            await client.require_sites(selected_ids)
         if has_filter or not named:
             pages = client.iterate_health(site_filter)
             selected_ids = [site.site_id async for page in pages for site in page]
@@ -221,6 +227,10 @@ def _parse_change(
                 f"{tag!r} must be a printable KEY=VALUE with a new key; --unset removes a tag",
                 param_hint="--tag",
             )
+    for name in (*values, *(unset or [])):
+        known_name = _SETTING_NAMES.get(re.sub(r"[\W_]", "", name.lower()), name)
+        if name != known_name:
+            raise AdminError(f"{name!r} is not a setting; spell it {known_name!r}")
     fields = {name: values.pop(name, "") for name in ("room_type", "hardware")}
     others = {"mode": mode, "capacity": capacity, "unset": unset or []}
     try:

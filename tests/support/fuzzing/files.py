@@ -2,8 +2,10 @@
 
 import contextlib
 import functools
+import hashlib
 import io
 import os
+import re
 import tempfile
 import zipfile
 import zlib
@@ -37,12 +39,21 @@ from protoblend.reporting.cache_file import CacheFile
 from protoblend.reporting.dashboard.activity import SavedActivity
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.label_table import LabelOptions
+from protoblend.site.client.state import Outbox
 from protoblend.site.encoder import create_encoder
 from protoblend.site.errors import StateError
+from protoblend.site.joining import IDENTITY_FILE, Identity, Joiner, JoinToken
 from protoblend.site.labels import LabelResult, create_periods
 from protoblend.site.onnx_encoder import OnnxEncoder, load_encoder
 from protoblend.site.spaces import apply_plan, plan_space
-from protoblend.site.state import label_import, open_requests, record_log, remote_calls, row_history
+from protoblend.site.state import (
+    backups,
+    label_import,
+    open_requests,
+    record_log,
+    remote_calls,
+    row_history,
+)
 from protoblend.site.state.store import SiteStore
 from tests.support.fleet_files import create_fleet_arrays
 from tests.support.fuzzing.target import Target
@@ -155,6 +166,40 @@ def create_site_state_target():
         return bool(records)
 
     return Target([seed], check_site_state)
+
+
+def create_site_backup_target():
+    """Mutate the records of a site's backup, whose checksum would refuse the mutation."""
+    with tempfile.TemporaryDirectory() as directory, SiteStore(Path(directory, "state")) as store:
+        store.set_encoder(create_encoder(3))
+        store.model.add_samples(np.eye(3), [0, 1, 2])
+        store.set_outbox(Outbox(pending=store.model.build_upload()))
+        store.save()
+        backups.write_backup(store.directory, path := Path(directory, "backup"))
+        magic, _, rest = path.read_bytes().partition(b"\n")
+
+    def check_site_backup(payload):
+        content = magic + b"\n" + hashlib.sha256(payload).digest() + payload
+        with tempfile.TemporaryDirectory() as directory, open_memory_file(content) as path:
+            try:
+                sample_count = backups.restore_backup(path, Path(directory))
+            except StateError:
+                assert not record_log.RecordLog(Path(directory)).load()
+                return False
+            with SiteStore(directory) as store:
+                assert len(store.model.get_samples()[1]) == sample_count
+        return True
+
+    return Target([rest[32:]], check_site_backup, 200)
+
+
+def check_identity_file(content):
+    """A site sends either a well-formed token of its own or, to join anew, the join token."""
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, IDENTITY_FILE).write_bytes(content)
+        token = Joiner("a", JoinToken("join"), Path(directory))()
+    assert re.fullmatch(r"join|pb1\.YQ\.[1-9]\d*\.[0-9a-f]{64}", token)
+    return token != "join"
 
 
 def check_label_file(content):
@@ -314,6 +359,10 @@ TARGETS = {
     "cutoff-file": Target([b'[times]\n"protoblend CA 1" = 1799431653\n'], check_cutoff_file, 300),
     "agent-input": Target(AGENT_INPUTS, check_agent_input),
     "site-state": create_site_state_target(),
+    "site-backup": create_site_backup_target(),
+    "site-identity": Target(
+        [msgspec.json.encode(Identity("0a" * 32, 1234, site_id="a"))], check_identity_file, 1000
+    ),
     "label-file": Target(LABEL_FILES, check_label_file, 500),
     "label-request": Target(
         [LABEL_REQUEST], functools.partial(check_remote_call, "labels", LabelResult), 200

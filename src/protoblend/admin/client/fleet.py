@@ -29,6 +29,7 @@ class FleetClient:
 
     def __init__(self, client: AdminClient) -> None:
         self._client = client
+        self.require_sites = client.require_sites
 
     async def add_join_token(self, token: NewJoinToken) -> JoinTokenSummary:
         body = await self._client.send_change("POST", "/v1/admin/join-tokens", token)

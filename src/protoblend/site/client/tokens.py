@@ -21,6 +21,8 @@ def read_token(source: TokenSource) -> str:
     """Return the current token. Raises `AuthenticationError` if `source` yields none."""
     try:
         return parse_token(source() if callable(source) else source)
+    except AuthenticationError:
+        raise
     # The user's function may raise anything, such as the error of a secret store.
     except Exception as error:
         code = ErrorCode.UNAUTHORIZED

@@ -1,4 +1,4 @@
-"""A site's labels in one file, for the device that replaces it. The file holds no token."""
+"""A site's labels in one file, for its replacement. The file holds no token or unlabelled row."""
 
 import hashlib
 from pathlib import Path
@@ -7,7 +7,7 @@ import msgspec
 
 from protoblend.runtime.files import write_file
 from protoblend.site.errors import StateError
-from protoblend.site.state.content import SiteContent
+from protoblend.site.state.content import UNLABELLED_PREFIX, SiteContent
 from protoblend.site.state.record_log import RecordLog
 from protoblend.site.state.store import SiteStore
 
@@ -20,8 +20,10 @@ def write_backup(directory: Path, path: Path) -> int:
     if path.resolve().parent == directory.resolve():
         raise StateError(f"{path} is in the state directory; choose a file on another disk")
     records, content = RecordLog(directory).load(), SiteContent()
-    payload = msgspec.msgpack.encode(records)
-    _import_records(content, records, directory)
+    payload = msgspec.msgpack.encode(
+        {key: value for key, value in records.items() if not key.startswith(UNLABELLED_PREFIX)}
+    )
+    _import_payload(content, payload, directory)
     write_file(path, _MAGIC + hashlib.sha256(payload).digest() + payload)
     return _count_samples(content)
 
@@ -41,7 +43,7 @@ def restore_backup(path: Path, directory: Path) -> int:
                 "replace; run `protoblend site reset` first"
             )
         cutoff_times = store.outbox.cutoff_times
-        _import_records(store, msgspec.msgpack.decode(payload), path)
+        _import_payload(store, payload, path)
         assert store.model
         # This retires the directory's recorded rows, and would forget the order of the columns.
         plan = store.settings.applied_plan
@@ -54,10 +56,11 @@ def restore_backup(path: Path, directory: Path) -> int:
         return _count_samples(store)
 
 
-def _import_records(content: SiteContent, records: dict[str, bytes], source: Path) -> None:
+def _import_payload(content: SiteContent, payload: bytes, source: Path) -> None:
     try:
-        content.import_records(records)
-    except ValueError as error:
+        content.import_records(msgspec.msgpack.decode(payload, type=dict[str, bytes]))
+    # The file may come from anywhere, and `zipfile` raises many types for an invalid archive.
+    except Exception as error:
         raise StateError(f"cannot use the state in {source}: {error}") from error
     if content.model is None:
         raise StateError(f"{source} holds no site's state")

@@ -33,8 +33,9 @@ _Value = TypeVar("_Value")
 # The store's own records are named `site/NAME/HASH`. All others are the model's.
 _KEY_PREFIX = "site/"
 _HISTORY_PREFIX = "history/"
+UNLABELLED_PREFIX = "unlabelled/"
 _LABEL_BATCH_PREFIX = "label_batch_"
-_CHECKPOINT_PREFIXES = ("unlabelled/", _HISTORY_PREFIX)
+_CHECKPOINT_PREFIXES = (UNLABELLED_PREFIX, _HISTORY_PREFIX)
 
 
 class SiteSettings(msgspec.Struct):

@@ -1,6 +1,7 @@
 """A device's labels move to its replacement."""
 
 import errno
+import functools
 import itertools
 import os
 import random
@@ -23,6 +24,26 @@ def open_site(directory, site_id):
     options = {"encoder": create_encoder(FEATURE_COUNT), "feature_names": NAMES}
     options |= {"ca": ssl.create_default_context(), "state_directory": directory}
     return Site(site_id, "token", "https://127.0.0.1:1", **options)
+
+
+def inject_failures(patch, is_failing):
+    """Fail each write, sync or rename for which the iterator `is_failing` yields True."""
+
+    def call_function(function, *arguments, **options):
+        if next(is_failing):
+            raise OSError(errno.EIO, "injected")
+        return function(*arguments, **options)
+
+    for name in ("write", "pwrite", "fsync", "fdatasync", "replace", "rename"):
+        patch.setattr(os, name, functools.partial(call_function, getattr(os, name)))
+
+
+def try_restore(backup_path, directory):
+    """Return the number of samples, or the error's message."""
+    try:
+        return restore_backup(backup_path, directory)
+    except StateError as error:
+        return str(error)
 
 
 @pytest.fixture
@@ -75,19 +96,49 @@ def test_a_damaged_or_truncated_backup_is_refused(backup_path, tmp_path):
 
 
 def test_a_failed_write_leaves_an_intact_backup(backup_path, tmp_path, monkeypatch):
-    def fail_call(function, is_failing):
-        def call_function(*arguments):
-            if next(is_failing):
-                raise OSError(errno.EIO, "injected")
-            return function(*arguments)
-
-        return call_function
-
     for index in range(3):
         is_failing = (number == index for number in itertools.count())
         with monkeypatch.context() as patch:
-            for name in ("fsync", "replace"):
-                patch.setattr(os, name, fail_call(getattr(os, name), is_failing))
+            inject_failures(patch, is_failing)
             with pytest.raises(OSError, match="injected"):
                 write_backup(tmp_path / "old", backup_path)
         assert restore_backup(backup_path, tmp_path / f"new-{index}") == 24
+
+
+def test_a_backup_holds_no_unlabelled_row(tmp_path):
+    rows = np.float32(draw_features([1, 2] * 200, 7))
+    with open_site(tmp_path / "old", "old") as site:
+        site.add_samples(draw_features(LABELS, 0), LABELS)
+        site.predict(rows)
+    saved_state = (tmp_path / "old" / "state-a.log").read_bytes()
+    assert any(row.tobytes() in saved_state for row in rows)
+    write_backup(tmp_path / "old", tmp_path / "backup")
+    content = (tmp_path / "backup").read_bytes()
+    assert not any(row.tobytes() in content for row in rows)
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+@pytest.mark.parametrize("is_persistent", [False, True])
+def test_a_restore_with_a_failing_write_is_complete_or_can_be_repeated(
+    backup_path, tmp_path, monkeypatch, has_started, is_persistent
+):
+    """A persistent failure leaves the files that a crash at that call would leave."""
+    for index in itertools.count():
+        directory = tmp_path / f"new-{index}"
+        if has_started:
+            with open_site(directory, "new") as site:
+                site.add_unlabelled_rows(ROWS)
+        call_indices = itertools.count()
+        is_failing = (i == index or (is_persistent and i > index) for i in call_indices)
+        with monkeypatch.context() as patch:
+            inject_failures(patch, is_failing)
+            result = try_restore(backup_path, directory)
+        if result != 24:
+            assert "injected" in result
+            result = try_restore(backup_path, directory)
+            assert result == 24 or "has 24 labelled samples" in result
+        with open_site(directory, "new") as site:
+            assert site.predict(ROWS).tolist() == [3, 0, 2, 1]
+        if next(call_indices) <= index:
+            break
+    assert index >= 4
