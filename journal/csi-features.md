@@ -10,7 +10,13 @@ The prototype processed each packet in all four windows that contain it. Now a p
 screened and binned once, in its step of 2 s, and a window joins four steps. The extractor takes 6 to 10
 microseconds a packet on real captures of about 100 packets a second, and parsing 10 to 21. A step has a
 fixed cost, so the total exceeds 50 microseconds only at 25 packets a second: up to 67 for six antenna
-pairs on a busy machine, which is 0.2% of a core.
+pairs on a busy machine, which is 0.2% of a core. Two later runs of the same code gave at most 50 and 40.
+
+## Two transmitters
+
+With two transmitters of nearly the same rate, the busiest one changed back and forth. Each change cost
+rows, and moved the count to another channel without notice. Another transmitter now needs 1.25 times the
+activity, and a change is logged.
 
 ## Too few packets
 

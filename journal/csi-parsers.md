@@ -30,6 +30,28 @@ that the original lacks. In six, the gap is exactly as long as whole Intel recor
 line has lost one or two characters of a value. Such a packet is well formed, so the features' outlier rule
 is the only defence left.
 
+Intel records do have a counter, which had no gap in the 7,095 packets of seven real logs. Skipping the
+record before a gap would catch those six. We rejected that, because it would skip every packet of a log
+that keeps each second record, and gains little. In an empty room, the mean of `motion_320ms` changed thus
+(two people give 0.38):
+
+| Damage | None | 1% of the packets | More |
+|---|---|---|---|
+| A gap of one record, simulated Intel log | 0.0745 | 0.0748 | 0.10 at 10%, and up to 0.18 in a row |
+| A lost character, real ESP32 log | 0.0839 | 0.0841 | 0.084 at 5%, and 0.092 at 20% |
+
+## Captures as people save them
+
+- One lost digit in the first packet's time moved all rows of `--start-time` by 61 s, with exit status 0.
+  Real serial logs start with stale lines. A stale packet looks like a real one before a pause, so a jump
+  within the first window is now refused.
+- A pcap file appended to one with other time units or another link type was dropped whole, and counted as
+  one cut packet. It is now refused.
+- An agent that led its session took the serial port as its controlling terminal, and died of SIGHUP when
+  the port was disconnected. With the documented `stty` settings, the port also echoed every byte.
+- `inspect --seconds` never ended on a silent sensor, and a live agent never said why it skipped packets.
+- UTF-16 logs, three kinds of compression and other ESP32 firmware had errors that did not name the cause.
+
 ## Time
 
 Four formats have a 32-bit counter of microseconds. A step across its end is a wrap if it is shorter than

@@ -87,7 +87,13 @@ def join_parts(parts):
 
 
 def count_rows(train, test, peers, rng):
-    """Return the test labels, and the counts alone and with `peers`, given in order as at an agent.
+    """Return the test labels, and the counts alone and with `peers`."""
+    result = evaluate_rows(train, test, peers, rng)
+    return result.labels, result.predictions["none"], result.predictions["peer"]
+
+
+def evaluate_rows(train, test, peers, rng):
+    """Return the evaluation of the test rows, which are given in order as at an agent.
 
     Each argument is a list of `(count, features)`. The test parts are shuffled.
     """
@@ -100,8 +106,7 @@ def count_rows(train, test, peers, rng):
         sites.append(
             SiteData(info, tags, features, labels, None, rows, expected, np.arange(len(rows)))
         )
-    result = run_evaluation(MemoryFleet(sites), ["none", "peer"], process_count=1)
-    return result.labels, result.predictions["none"], result.predictions["peer"]
+    return run_evaluation(MemoryFleet(sites), ["none", "peer"], process_count=1)
 
 
 def compute_errors(train, test, peers, rng):
@@ -163,12 +168,15 @@ def report_wicount(variants, peers):
         for rng in map(np.random.default_rng, range(SEED_COUNT)):
             train, test = split_wicount(parts, rng)
             labelled = draw_labels(select_rows(parts, train), label_count, rng)
-            labels, *predictions = count_rows(
-                labelled, select_rows(variants[name], test), peers, rng
-            )
+            result = evaluate_rows(labelled, select_rows(variants[name], test), peers, rng)
+            labels, predictions = result.labels, [result.predictions[x] for x in ("none", "peer")]
             differences, is_strict = np.abs(predictions - labels), np.isin(labels, (1, 2))
-            errors.append([*differences.mean(axis=1), *differences[:, is_strict].mean(axis=1)])
-        text = "{:.2f}, {:.2f}; strict rows {:.2f}, {:.2f}".format(*np.mean(errors, axis=0))
+            coverage = result.select_covered_rows("peer")[is_strict].mean()
+            errors.append(
+                [*differences.mean(axis=1), *differences[:, is_strict].mean(axis=1), coverage]
+            )
+        template = "{:.2f}, {:.2f}; strict rows {:.2f}, {:.2f}, in the interval with peers {:.0%}"
+        text = template.format(*np.mean(errors, axis=0))
         print(f"  {label_count:2} labels, {name}: {text}")
 
 

@@ -1,9 +1,11 @@
 """The commands that read raw CSI, as real processes."""
 
 import json
+import os
 import re
 import subprocess
 import sys
+import tty
 
 import pytest
 
@@ -91,3 +93,29 @@ def test_the_demo_counts_on_all_hardware_and_at_a_site_without_labels():
         assert errors[0] == 0, line
         assert sum(errors) <= 5, line
         assert (still[2] >= 2, line.split()[-1]) == (True, "maybe_still"), line
+
+
+def test_inspect_times_out_on_a_silent_sensor():
+    command = [sys.executable, "-m", "protoblend.cli", "csi", "inspect", "--seconds", "1"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        assert process.wait(60) == 1
+        assert b"did not send 1 s of packets" in process.stderr.read()
+
+
+def test_a_disconnected_serial_port_is_an_error_and_sends_a_service_no_signal():
+    sensor, port = os.openpty()
+    tty.setraw(port)
+    command = [sys.executable, "-m", "protoblend.cli", "csi", "features", "--format", "esp32"]
+    with subprocess.Popen(
+        [*command, os.ttyname(port)], stdout=subprocess.PIPE, start_new_session=True
+    ) as process:
+        with open(sensor, "wb") as file:
+            file.write(create_capture("esp32"))
+        assert process.wait(60) == 1
+    os.close(port)
+
+
+def test_a_pcapng_file_is_refused_by_name_as_csv(agent_options, tmp_path):
+    data = b"\n\r\r\n\x1c\0\0\0\x4d\x3c\x2b\x1a\1\0\0\0" + 8 * b"\xff"
+    status, _, errors = run_command(*agent_options, "--state", tmp_path / "state", data=data)
+    assert (status, "a pcapng file" in errors) == (1, True)

@@ -2,6 +2,7 @@
 
 import io
 import os
+import signal
 import sys
 from datetime import datetime
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -32,6 +33,8 @@ StartTimeOption = Annotated[
     ),
 ]
 _MAX_LISTED_TRANSMITTER_COUNT = 10
+# How much longer than --seconds `inspect` waits for a live sensor.
+_SENSOR_TIMEOUT_SECONDS = 5
 
 
 def print_features(
@@ -87,7 +90,8 @@ def inspect_capture(
     ] = None,
     transmitter: TransmitterOption = None,
     max_seconds: Annotated[
-        int | None, typer.Option("--seconds", min=1, help="Read only this much of a live sensor.")
+        int | None,
+        typer.Option("--seconds", min=1, max=10**6, help="Read only this much of a live sensor."),
     ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON and nothing else.")] = False,
 ) -> None:
@@ -97,11 +101,22 @@ def inspect_capture(
     """
     from protoblend.site.csi.inspection import inspect_packets
 
+    def raise_timeout(number: int, frame: object) -> None:
+        raise ExpectedError(
+            f"the sensor did not send {max_seconds} s of packets in time; skipped packets: "
+            f"{packets.format_skip_counts()}. Check the transmitter, and the port or its baud rate"
+        )
+
     try:
         packets = open_capture(path, format_name, transmitter)
+        if max_seconds and not is_recording(path):
+            signal.signal(signal.SIGALRM, raise_timeout)
+            signal.alarm(max_seconds + _SENSOR_TIMEOUT_SECONDS)
         result = inspect_packets(packets, max_seconds)
     except ValueError as error:
         raise ExpectedError(str(error)) from None
+    finally:
+        signal.alarm(0)
     problem = result.find_problem()
     if as_json:
         fields = {

@@ -11,6 +11,8 @@ from protoblend.site.csi.packets import MIN_UNIX_TIME, Packet
 
 # A row is live if it follows the previous one after the same time on both clocks, within this.
 _MAX_LIVE_DELAY_SECONDS = 1.0
+# The largest error of all row times that a first packet with a wrong time may cause.
+_MAX_START_ERROR_SECONDS = 1.0
 
 
 def extract_dated_rows(
@@ -34,6 +36,8 @@ def extract_dated_rows(
             delay = arrival - previous_arrival - (row.time - previous_time)
             seconds = time.time() if abs(delay) <= _MAX_LIVE_DELAY_SECONDS else math.nan
         else:
+            if start_time is not None and not has_rows:
+                _check_first_window(first_packet.time, row.time)
             if row.time <= previous_time:
                 if start_time is not None:
                     raise ValueError(
@@ -46,3 +50,12 @@ def extract_dated_rows(
         yield row._replace(time=round(seconds, 3))
     if not has_rows:
         raise ValueError(f"the capture is shorter than the {WINDOW_SECONDS:g} s of one row")
+
+
+def _check_first_window(first_packet_time: float, first_row_time: float) -> None:
+    """A serial log may start with stale or damaged lines, whose time would shift every row."""
+    if abs(first_row_time - first_packet_time - WINDOW_SECONDS) > _MAX_START_ERROR_SECONDS:
+        raise ValueError(
+            f"the sensor's clock jumps within the first {WINDOW_SECONDS:g} s of the capture, so "
+            "--start-time is ambiguous; remove the packets before the jump, which may be stale"
+        )

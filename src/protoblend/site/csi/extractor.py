@@ -1,6 +1,7 @@
 """`CsiExtractor`: turns a stream of packets into one row of features for each step."""
 
 import collections
+import logging
 import math
 from collections.abc import Hashable, Iterable, Iterator
 from typing import NamedTuple
@@ -26,7 +27,11 @@ _MAX_TRUSTED_STEP_SECONDS = 1.0
 _MIN_PACKET_INTERVAL_SECONDS, _MAX_LINK_COUNT = 0.004, 256
 # The transmitter with the most packets is used. Their weight halves in two minutes.
 _ACTIVITY_DECAY = 0.5 ** (STEP_SECONDS / 120)
+# Each switch discards the window, so another transmitter needs this multiple of the activity.
+_SWITCH_ACTIVITY_RATIO = 1.25
 _FORGOTTEN_AFTER_STEP_COUNT = 15
+
+_logger = logging.getLogger("protoblend.site")
 
 
 class CsiRow(NamedTuple):
@@ -147,9 +152,26 @@ class CsiExtractor:
             packets.append(packet)
         return rows
 
+    def _select_link(self) -> _Link:
+        """Return the busiest link, with a preference for those of the current transmitter."""
+
+        def weigh_activity(link: _Link) -> float:
+            is_current = link.transmitter == self.transmitter
+            return link.activity * (_SWITCH_ACTIVITY_RATIO if is_current else 1)
+
+        busiest = max(self._links.values(), key=weigh_activity, default=_Link(""))
+        if self.transmitter not in (None, busiest.transmitter):
+            _logger.warning(
+                "the busiest transmitter changed from %s to %s, whose channel now gives the "
+                "features; pass --transmitter to prevent that",
+                self.transmitter,
+                busiest.transmitter,
+            )
+        self.transmitter = busiest.transmitter
+        return busiest
+
     def _end_step(self) -> CsiRow | None:
-        busiest = max(self._links.values(), key=lambda link: link.activity, default=_Link(""))
-        self.transmitter, streams = busiest.transmitter, list[NDArray[np.float64]]()
+        busiest, streams = self._select_link(), list[NDArray[np.float64]]()
         for key, link in list(self._links.items()):
             link.end_step(self._step_time, link.transmitter == self.transmitter)
             link.activity *= _ACTIVITY_DECAY

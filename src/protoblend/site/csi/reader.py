@@ -1,9 +1,11 @@
 """Opens a capture, checks its format and reads its packets."""
 
+import codecs
 import collections
 import contextlib
 import io
 import itertools
+import logging
 import os
 import re
 import socket
@@ -25,10 +27,14 @@ _PARSERS = {
     "feitcsi": feitcsi.read_feitcsi_packets,
 }
 FORMAT_NAMES = tuple(_PARSERS)
-_UNSUPPORTED_FORMATS = {
-    rb"\n\r\r\n": "a pcapng file; convert it with `editcap -F pcap`",
+_UNSUPPORTED_CAPTURES = {
+    rb"\n\r\r\n": "a pcapng file; convert it with `editcap -F pcap IN OUT`",
     rb"....\x15\x03\x15\x20": "a PicoScenes capture, which is not supported",
-    rb"\x1f\x8b\x08|PK\x03\x04": "a compressed file or an archive; extract it first",
+}
+_UNSUPPORTED_FORMATS = _UNSUPPORTED_CAPTURES | {
+    rb"\x1f\x8b\x08|PK\x03\x04|BZh\d1AY|\xfd7zXZ|\(\xb5/\xfd|7z\xbc\xaf": (
+        "a compressed file or an archive; extract it first"
+    ),
     rb"\x93NUMPY|MATLAB \d|\x89HDF": "a file of arrays; pass its amplitudes to `CsiExtractor`",
 }
 UDP_PREFIX = "udp://"
@@ -36,6 +42,12 @@ CHUNK_SIZE = 1 << 16
 # The input is refused if its format is unknown after this many bytes.
 _MAX_HEAD_SIZE = 1 << 18
 _PCAP_HEADER_SIZE = 24
+# A live input never ends, so this many consecutive skipped packets are logged.
+_REPORTED_SKIP_COUNT = 500
+# A byte order mark and an ASCII character, as in a serial log that PowerShell has redirected.
+_UTF16_START = re.compile(rb"\xff\xfe.\0|\xfe\xff\0.", re.DOTALL)
+
+_logger = logging.getLogger("protoblend.site")
 
 Source = str | os.PathLike[str] | BinaryIO
 
@@ -52,6 +64,8 @@ class PacketReader:
         if transmitter and format == "intel5300":
             raise ValueError("an intel5300 log names no transmitter, so none can be selected")
         self.skip_counts: SkipCounts = collections.Counter()
+        # The total of `skip_counts` at the last packet. None after a warning, until the next one.
+        self._previous_skip_count: int | None = 0
         self.format, self._transmitter = format, transmitter and parse_mac_address(transmitter)
         if isinstance(source, str) and source.startswith(UDP_PREFIX):
             if format not in ("nexmon", None):
@@ -59,7 +73,8 @@ class PacketReader:
             self.format = "nexmon"
             self._packets = self._check_packets(self._receive_datagrams(source))
         else:
-            self._packets = self._check_packets(self._parse_chunks(_read_chunks(source)))
+            chunks = self._watch_chunks(_decode_utf16(_read_chunks(source)))
+            self._packets = self._check_packets(self._parse_chunks(chunks))
 
     def __iter__(self) -> Self:
         return self
@@ -75,7 +90,7 @@ class PacketReader:
         has_packets = False
         for packet in packets:
             if self._transmitter in (None, "", packet.transmitter):
-                has_packets = True
+                has_packets, self._previous_skip_count = True, self.skip_counts.total()
                 yield packet
             else:
                 self.skip_counts["other transmitter"] += 1
@@ -85,6 +100,20 @@ class PacketReader:
                 f"the input has no {self.format} packet{sender}; "
                 f"skipped packets: {self.format_skip_counts()}"
             )
+
+    def _report_skipped_packets(self) -> None:
+        previous_count = self._previous_skip_count
+        if previous_count is None:
+            return
+        if (count := self.skip_counts.total() - previous_count) >= _REPORTED_SKIP_COUNT:
+            self._previous_skip_count = None
+            counts = self.format_skip_counts()
+            _logger.warning("skipped %d consecutive packets; in total: %s", count, counts)
+
+    def _watch_chunks(self, chunks: Chunks) -> Chunks:
+        for chunk in chunks:
+            yield chunk
+            self._report_skipped_packets()
 
     def _parse_chunks(self, chunks: Chunks) -> Iterator[Packet]:
         head, checked_size, detected_format = b"", 0, None
@@ -114,6 +143,7 @@ class PacketReader:
                 payload = receiver.recv(CHUNK_SIZE)
                 if packet := nexmon.decode_datagram(payload, time.time(), self.skip_counts):
                     yield packet
+                self._report_skipped_packets()
 
 
 def read_packets(source: Source, format: str, transmitter: str | None = None) -> PacketReader:
@@ -130,9 +160,7 @@ def detect_format(head: bytes, expected_format: str | None = None) -> str | None
 
     Raises `ValueError` for a known format that is not supported.
     """
-    for pattern, description in _UNSUPPORTED_FORMATS.items():
-        if re.match(pattern, head, re.DOTALL):
-            raise ValueError(f"the input is {description}")
+    _refuse_formats(head, _UNSUPPORTED_FORMATS)
     if head[:4] in nexmon.PCAP_MAGICS:
         return "nexmon" if len(head) >= _PCAP_HEADER_SIZE else None
     if b"\0" not in head:
@@ -147,8 +175,11 @@ def detect_format(head: bytes, expected_format: str | None = None) -> str | None
 def refuse_binary_capture(stream: TextIO) -> None:
     """Raise `ValueError` if `stream`, which was opened as CSV, starts with packets."""
     head, name = cast(io.BufferedReader, stream.buffer).peek(), None
+    if b"\0" not in head:
+        return
+    _refuse_formats(head, _UNSUPPORTED_CAPTURES)
     with contextlib.suppress(ValueError):
-        name = detect_format(head) if b"\0" in head else None
+        name = detect_format(head)
     if name:
         raise ValueError(format_raw_csi_message(name))
 
@@ -161,11 +192,32 @@ def parse_mac_address(text: str) -> str:
     return text.lower().replace("-", ":")
 
 
+def _refuse_formats(head: bytes, descriptions: dict[bytes, str]) -> None:
+    for pattern, description in descriptions.items():
+        if re.match(pattern, head, re.DOTALL):
+            raise ValueError(f"the input is {description}")
+
+
+def _decode_utf16(chunks: Chunks) -> Chunks:
+    """Convert UTF-16 to UTF-8, and pass any other input through."""
+    head = b""
+    while len(head) < 4 and (chunk := next(chunks, b"")):
+        head += chunk
+    chunks = itertools.chain([head], chunks)
+    if _UTF16_START.match(head):
+        chunks = (text.encode() for text in codecs.iterdecode(chunks, "utf-16", "replace"))
+    yield from chunks
+
+
 def _read_chunks(source: Source) -> Chunks:
     """Yield whatever bytes have arrived."""
     if isinstance(source, str | os.PathLike):
-        with open(source, "rb") as file:
+        # A serial port must not become a service's controlling terminal, which sends it signals.
+        with open(source, "rb", opener=lambda path, x: os.open(path, x | os.O_NOCTTY)) as file:
+            is_serial_port = file.isatty()
             yield from _read_chunks(file)
+        if is_serial_port:
+            raise ValueError(f"the serial port {source} was disconnected")
     else:
         read_chunk = getattr(source, "read1", source.read)
         while chunk := read_chunk(CHUNK_SIZE):

@@ -160,3 +160,30 @@ def test_a_start_time_does_not_date_rows_after_a_restart():
     assert next(rows).time == 1.8e9 + 8
     with pytest.raises(ValueError, match="restarts 28 s into the capture"):
         list(rows)
+
+
+@pytest.mark.parametrize("shift", [-600, 600])
+@pytest.mark.parametrize("stale_count", [1, 5])
+def test_a_start_time_is_refused_if_the_first_packets_are_stale(shift, stale_count):
+    packets = generate_packets()
+    stale_packets = [x._replace(time=x.time + shift) for x in packets[:stale_count]]
+    with pytest.raises(ValueError, match="--start-time is ambiguous"):
+        list(dating.extract_dated_rows(iter(stale_packets + packets), 1.8e9))
+
+
+def test_two_transmitters_with_the_same_rate_do_not_alternate(caplog):
+    own = generate_packets(0)
+    other = [x._replace(transmitter="b") for x in generate_packets()]
+    # Each loses packets in every other step, so the lead changes every 2 s.
+    packets = [x for x in own if not 2 <= x.time % 4 < 2.4]
+    packets += [x for x in other if x.time > 0.2 and not 4 <= x.time % 4 + 4 * (x.time > 4) < 4.4]
+    rows = extract_rows(sorted(packets, key=lambda packet: packet.time))
+    expected = extract_rows(x for x in packets if x.transmitter == "a")
+    assert np.allclose([x.features for x in rows], [x.features for x in expected], atol=0.02)
+    assert not caplog.messages
+
+
+def test_a_change_of_the_transmitter_is_logged(caplog):
+    extract_rows(x._replace(transmitter="b") if x.time > 6 else x for x in generate_packets())
+    (message,) = caplog.messages
+    assert "changed from a to b" in message

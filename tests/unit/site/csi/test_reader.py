@@ -1,7 +1,10 @@
 """The parsers, on generated captures. benchmarks/csi/oracles.py checks them on real ones."""
 
+import bz2
+import gzip
 import io
 import itertools
+import lzma
 import socket
 import struct
 import threading
@@ -154,3 +157,65 @@ def test_nexmon_datagrams_are_read_from_a_socket():
     is_done.set()
     assert all(x.amplitudes[0, 5] == 1024 and x.time > 1e9 for x in packets)
     assert reader.skip_counts["cut or corrupt"] >= 2
+
+
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be"])
+def test_a_serial_log_in_utf_16_gives_the_same_packets(encoding):
+    class SlowPipe(io.BytesIO):
+        def read1(self, size):
+            return self.read(3)
+
+    data = b"".join(generate_parts("esp32"))
+    packets = read_packets(SlowPipe(("\ufeff" + data.decode()).encode(encoding)), "esp32")
+    assert describe_packets(packets) == describe_packets(read_bytes("esp32", data)[0])
+
+
+@pytest.mark.parametrize("module", [gzip, bz2, lzma])
+def test_a_compressed_capture_is_refused_by_name(module):
+    with pytest.raises(ValueError, match="compressed"):
+        read_bytes("esp32", module.compress(b"".join(generate_parts("esp32"))))
+
+
+def test_lines_of_other_firmware_are_not_reported_as_corrupt():
+    with pytest.raises(ValueError, match=r"3 \(unknown columns\)"):
+        read_bytes("esp32", 3 * (b"CSI_DATA,-39,128" + 128 * b",7" + b"\n"))
+
+
+def create_pcap(byte_order="<", magic=0xA1B2C3D4, link_type=1):
+    records = [struct.pack(byte_order + "IHH8xII", magic, 2, 4, 65535, link_type)]
+    for part in generate_parts("nexmon")[1:]:
+        seconds, fraction = struct.unpack_from("<II", part)
+        fraction *= 1 if magic == 0xA1B2C3D4 else 1000
+        ether_type, datagram = part[28:30], part[30:]
+        link_headers = {1: part[16:30], 113: bytes(14) + ether_type, 276: ether_type + bytes(18)}
+        frame = link_headers[link_type] + datagram
+        records += struct.pack(byte_order + "4I", seconds, fraction, len(frame), len(frame)), frame
+    return b"".join(records)
+
+
+@pytest.mark.parametrize(
+    "layout", [{"byte_order": ">"}, {"magic": 0xA1B23C4D}, {"link_type": 113}, {"link_type": 276}]
+)
+def test_pcap_files_of_each_layout_are_read_but_only_equal_ones_may_be_concatenated(layout):
+    default, other = create_pcap(), create_pcap(**layout)
+    expected = describe_packets(read_bytes("nexmon", default)[0])
+    assert describe_packets(read_bytes("nexmon", other)[0]) == expected
+    assert describe_packets(read_bytes("nexmon", 2 * other)[0]) == expected[:-1] + expected
+    for data in default + other, other + default:
+        with pytest.raises(ValueError, match="concatenates pcap files"):
+            read_bytes("nexmon", data)
+
+
+def test_a_long_run_of_skipped_packets_is_logged_once_before_the_input_ends(caplog):
+    class LivePipe(io.BytesIO):
+        def read1(self, size):
+            if not (chunk := self.read(size)):
+                raise TimeoutError
+            return chunk
+
+    data = b"".join(generate_parts("nexmon", 30))
+    with pytest.raises(TimeoutError):
+        list(read_packets(LivePipe(data), "nexmon", writers.FOREIGN_TRANSMITTER))
+    (message,) = caplog.messages
+    assert "consecutive packets" in message
+    assert "other transmitter" in message

@@ -38,7 +38,7 @@ _INDICES = {
 }
 _METADATA = re.compile(rb',((?:[0-9A-Fa-f]{2}:){5}[0-9A-Fa-f]{2}),([-\d.,]+),"?\[')
 _VALUES_DECODER = msgspec.json.Decoder(list[int])
-_MAX_LINE_LENGTH = 1 << 15
+_MAX_LINE_LENGTH, _MAX_METADATA_CELL_COUNT = 1 << 15, 64
 
 
 def read_esp32_packets(chunks: Chunks, skip_counts: SkipCounts) -> Iterator[Packet]:
@@ -52,7 +52,9 @@ def read_esp32_packets(chunks: Chunks, skip_counts: SkipCounts) -> Iterator[Pack
         if not cut_lines:
             continue
         if not (match := _METADATA.search(line)):
-            skip_counts[CUT_REASON] += 1
+            # Other firmware prints its values without brackets.
+            is_other_firmware = b"]" not in line and line.count(b",") > _MAX_METADATA_CELL_COUNT
+            skip_counts["unknown columns" if is_other_firmware else CUT_REASON] += 1
             continue
         cells = match[2].split(b",")
         if len(cells) not in _INDICES:

@@ -61,6 +61,18 @@ def decode_datagram(payload: bytes, time: float, skip_counts: SkipCounts) -> Pac
     return Packet(time, amplitudes[None], address.hex(":"), (core_and_stream, chanspec), band_count)
 
 
+def _check_appended_header(first_header: bytes, header: bytes) -> None:
+    """Raise `ValueError` if `header` starts a pcap file whose records have another layout."""
+    byte_order, _ = PCAP_MAGICS[header[:4]]
+    _, *version, _, _ = struct.unpack(byte_order + PCAP_FILE_FORMAT, header)
+    has_same_layout = (header[:4], header[20:24]) == (first_header[:4], first_header[20:24])
+    if version == [2, 4] and not has_same_layout:
+        raise ValueError(
+            "the input concatenates pcap files with different link types, time units or byte "
+            "orders; read them separately"
+        )
+
+
 def read_nexmon_packets(chunks: Chunks, skip_counts: SkipCounts) -> Iterator[Packet]:
     """Read a pcap file. The first chunk must start with its whole header."""
     head = next(chunks)
@@ -84,6 +96,8 @@ def read_nexmon_packets(chunks: Chunks, skip_counts: SkipCounts) -> Iterator[Pac
             and size in (original_size, snapshot_size)
             and buffer[offset + type_offset : offset + type_offset + 2] in _ETHER_TYPES
         )
+        if not is_valid and buffer[offset : offset + 4] in PCAP_MAGICS:
+            _check_appended_header(head, buffer[offset : offset + file_header.size])
         return record_header.size + size if is_valid else 0
 
     def list_chunks() -> Chunks:
