@@ -17,8 +17,8 @@ MAX_INTEGER = 2**53 - 1
 MAX_SPACES_PER_ROUND = 64
 MAX_UPLOADS_PER_SITE_AND_ROUND = 64
 MAX_WAIT_SECONDS = 900.0
-# An overloaded node closes a connection that has waited this long for its TLS handshake.
-MAX_HANDSHAKE_DELAY_SECONDS = 1.0
+# A connection that a node closes before its TLS handshake, after this long or more, shows overload.
+MIN_SHED_DELAY_SECONDS = 1.0
 # A token bucket for each site on each node.
 SITE_REQUESTS_PER_SECOND = 100.0
 SITE_REQUEST_BURST = 500.0

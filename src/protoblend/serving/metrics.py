@@ -48,7 +48,7 @@ class Metrics:
         self.uploads = self._create_counter("uploads", "Acknowledged uploads.", "outcome")
         self.refusals = self._create_counter("refusals", "Error responses.", "code")
         self.connections = self._create_counter(
-            "connections", "New connections, accepted or shed before their handshake.", "outcome"
+            "connections", "New connections: accepted, deferred or shed.", "outcome"
         )
         self.blends_served = self._create_counter("blends_served", "Blends sent to sites.")
         self.blends_computed = self._create_counter("blends_computed", "Blends computed here.")

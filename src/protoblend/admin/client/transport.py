@@ -19,7 +19,7 @@ from protoblend.config.cluster import Cluster
 from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.protocol.admin import CLUSTER_HEADER, NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError, decode_problem
-from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
+from protoblend.protocol.limits import MIN_SHED_DELAY_SECONDS
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 from protoblend.site.client.cutoffs import CutoffConnector, OutdatedCertificateError
 from protoblend.site.client.tls import update_date_check
@@ -174,7 +174,7 @@ class AdminTransport:
             raise NodeUnreachableError(str(error), is_timeout=False) from None
         except aiohttp.ClientConnectorError:
             # An overloaded node closes a connection that has queued for this long.
-            is_shed = time.monotonic() - start_time >= MAX_HANDSHAKE_DELAY_SECONDS
+            is_shed = time.monotonic() - start_time >= MIN_SHED_DELAY_SECONDS
             detail = f"cannot connect to {url}" + ", which may be overloaded" * is_shed
             raise NodeUnreachableError(detail, is_timeout=is_shed) from None
         except aiohttp.ConnectionTimeoutError:

@@ -108,7 +108,7 @@ class FrontEndServer:
             self._key_version = status.key_version
             self._reload_certificate()
         self._state.send_report(
-            len(self._connections), self._key_version, *self._listener.take_counts()
+            len(self._connections), self._key_version, self._listener.take_counts()
         )
 
     def _choose_accept_delay(self, status: messages.Status) -> float:

@@ -115,12 +115,12 @@ class StateClient:
         send_failure(request, failure, {RETRY_HERE_HEADER: "1"} if should_stay else None)
 
     def send_report(
-        self, connection_count: int, key_version: int, accepted_count: int, shed_count: int
+        self, connection_count: int, key_version: int, new_connection_counts: dict[str, int]
     ) -> None:
         counts, self._refusal_counts = self._refusal_counts, collections.Counter()
         self.channel.send_message(
             messages.FrontEndReport(
-                connection_count, dict(counts), key_version, accepted_count, shed_count
+                connection_count, dict(counts), key_version, new_connection_counts
             )
         )
 

@@ -95,8 +95,8 @@ class FrontEnd:
                 self._calls.pop(message.call_id).end()
         else:
             self.report = message
-            self._metrics.connections.labels("accepted").inc(message.accepted_count)
-            self._metrics.connections.labels("shed").inc(message.shed_count)
+            for outcome, count in message.new_connection_counts.items():
+                self._metrics.connections.labels(outcome).inc(count)
             for code, count in message.refusal_counts.items():
                 self._metrics.refusals.labels(code.value).inc(count)
 

@@ -21,7 +21,7 @@ from urllib.parse import urlsplit
 import aiofastnet
 
 from protoblend.config.node import ConfigError, NodeConfig
-from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
+from protoblend.protocol.limits import MIN_SHED_DELAY_SECONDS
 from protoblend.runtime.tasks import spawn_task
 
 logger = logging.getLogger(__name__)
@@ -38,6 +38,9 @@ _MAX_REJECTIONS_PER_ITERATION = 1024
 _MIN_OVERLOAD_BACKLOG_LENGTH = 32
 # Under overload, a connection that has waited this long gives way to all newer ones.
 _DEFERRAL_DELAY_SECONDS = 0.2
+# A waiting connection keeps the node busy while other clients back off. This stays below the SDK's
+# connect timeout, so that the SDK learns of the overload. See journal/handshake-cost.md.
+_MAX_HANDSHAKE_DELAY_SECONDS = 8.0
 # Deferred connections leave this many descriptors to the others.
 _UNDEFERRED_FILE_COUNT = 512
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
@@ -150,9 +153,10 @@ class Listener:
     ) -> None:
         # If not zero, connections are accepted one at a time, each after this delay.
         self.delay_seconds = 0.0
-        self._accepted_count = self._shed_count = 0
+        self._counts = collections.Counter[str]()
         # Accepted connections without a handshake, oldest first, each with the time to shed it.
         self._deferred = collections.deque[tuple[float, socket.socket]]()
+        self._is_serving_deferred = False
         self._server = server
         self._server.setblocking(False)
         if uses_tls:
@@ -161,13 +165,14 @@ class Listener:
         self._start_connection = start_connection
         self._uses_tls = uses_tls
         self._max_descriptor = get_max_connection_count()
+        self._max_deferred_descriptor = self._max_descriptor - _UNDEFERRED_FILE_COUNT
         self._loop = asyncio.get_running_loop()
         self._watch_socket()
 
-    def take_counts(self) -> tuple[int, int]:
-        """Return how many connections were accepted and shed since the previous call."""
-        counts = self._accepted_count, self._shed_count
-        self._accepted_count = self._shed_count = 0
+    def take_counts(self) -> dict[str, int]:
+        """Return how many connections were accepted, deferred and shed since the previous call."""
+        counts = dict(self._counts)
+        self._counts.clear()
         return counts
 
     def close(self) -> None:
@@ -201,6 +206,11 @@ class Listener:
         for _ in range(_MAX_REJECTIONS_PER_ITERATION):
             try:
                 connection = self._server.accept()[0]
+                if self._deferred and connection.fileno() >= self._max_deferred_descriptor:
+                    # The new connection takes the descriptor of the oldest deferred one.
+                    self._shed_connection(self._deferred.popleft()[1])
+                    with connection:
+                        connection = connection.dup()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:
@@ -225,19 +235,21 @@ class Listener:
         """
         state, _, delay_milliseconds = _read_tcp_info(connection)
         delay_seconds, now = delay_milliseconds / 1000, time.monotonic()
+        has_spare_descriptors = connection.fileno() < self._max_deferred_descriptor
         if state != _TCP_ESTABLISHED:
             self._shed_connection(connection)
         elif _read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH:
             return True
-        elif delay_seconds > MAX_HANDSHAKE_DELAY_SECONDS:
-            self._shed_connection(connection)
-        elif (
-            delay_seconds > _DEFERRAL_DELAY_SECONDS
-            and connection.fileno() < self._max_descriptor - _UNDEFERRED_FILE_COUNT
+        elif delay_seconds > (
+            _MAX_HANDSHAKE_DELAY_SECONDS if has_spare_descriptors else MIN_SHED_DELAY_SECONDS
         ):
-            if not self._deferred:
+            self._shed_connection(connection)
+        elif delay_seconds > _DEFERRAL_DELAY_SECONDS and has_spare_descriptors:
+            self._counts["deferred"] += 1
+            if not self._is_serving_deferred:
+                self._is_serving_deferred = True
                 self._loop.call_soon(self._serve_deferred_connections)
-            self._deferred.append((now + MAX_HANDSHAKE_DELAY_SECONDS - delay_seconds, connection))
+            self._deferred.append((now + _MAX_HANDSHAKE_DELAY_SECONDS - delay_seconds, connection))
         else:
             return True
         return False
@@ -246,22 +258,23 @@ class Listener:
         """Shed the expired ones, and start the newest if the backlog is empty."""
         while self._deferred and self._deferred[0][0] + _TCP_TICK_SECONDS < time.monotonic():
             self._shed_connection(self._deferred.popleft()[1])
-        if self._deferred and not _read_tcp_info(self._server)[1]:
+        while self._deferred and not _read_tcp_info(self._server)[1]:
             connection = self._deferred.pop()[1]
             if _read_tcp_info(connection)[0] == _TCP_ESTABLISHED:
                 self._start_handshake(connection)
-            else:
-                self._shed_connection(connection)
+                break
+            self._shed_connection(connection)
+        self._is_serving_deferred = bool(self._deferred)
         if self._deferred:
             self._loop.call_later(self.delay_seconds, self._serve_deferred_connections)
 
     def _start_handshake(self, connection: socket.socket) -> None:
-        self._accepted_count += 1
+        self._counts["accepted"] += 1
         with contextlib.suppress(OSError):
             self._start_connection(connection)
 
     def _shed_connection(self, connection: socket.socket) -> None:
-        self._shed_count += 1
+        self._counts["shed"] += 1
         connection.close()
 
     def _pause_accepting(self) -> None:

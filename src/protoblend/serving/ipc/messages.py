@@ -126,9 +126,8 @@ class FrontEndReport(_Message):
     refusal_counts: dict[ErrorCode, int]
     # The `Status.key_version` of the key pair that the front end has loaded.
     key_version: int = 0
-    # New connections since the last report: those that got a handshake, and those that were shed.
-    accepted_count: int = 0
-    shed_count: int = 0
+    # New connections since the last report, by what the listener did with them.
+    new_connection_counts: dict[str, int] = {}
 
 
 class RoundReply(_Message):

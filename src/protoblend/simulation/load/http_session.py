@@ -13,7 +13,7 @@ import msgspec
 
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.errors import ErrorCode, decode_problem
-from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
+from protoblend.protocol.limits import MIN_SHED_DELAY_SECONDS
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE, RETRY_HERE_HEADER
 from protoblend.protocol.uploads import compute_upload_digest, decode_upload
 from protoblend.site.client.transport import Attempt, Observer
@@ -91,7 +91,7 @@ class RoundRobinSession:
                 timeout_seconds = min(2 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
             retries_here = self._backs_off and RETRY_HERE_HEADER in attempt.headers
             url = attempt.node_url if retries_here else None
-            is_slow = attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS
+            is_slow = attempt.duration_seconds >= MIN_SHED_DELAY_SECONDS
             if retries_here or (self._backs_off and attempt.error and is_slow):
                 retry_after_seconds = int(attempt.headers.get("Retry-After", 0))
                 limit_seconds = max(

@@ -15,7 +15,7 @@ from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequ
 from typing import Any
 
 from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
-from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
+from protoblend.protocol.limits import MIN_SHED_DELAY_SECONDS
 from protoblend.protocol.messages import OWNERS_HEADER, RETRY_HERE_HEADER
 from protoblend.site.client import timing
 from protoblend.site.client.requests import (
@@ -59,7 +59,7 @@ async def _wait_in_steps(delay_seconds: float) -> None:
 
 def _is_shed(attempt: Attempt, *, is_sent: bool) -> bool:
     """Return whether a node closed the connection of the failed `attempt` in its accept queue."""
-    is_slow = attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS
+    is_slow = attempt.duration_seconds >= MIN_SHED_DELAY_SECONDS
     return is_slow and not is_sent and attempt.error != "timeout"
 
 

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import socket
 import time
 from types import SimpleNamespace
@@ -67,7 +68,7 @@ async def test_a_client_that_gave_up_in_the_backlog_gets_no_handshake(connect_cl
 async def test_delayed_connections_get_no_handshake_while_many_others_wait(
     connect_clients, monkeypatch, client_count, expected_count
 ):
-    monkeypatch.setattr(listener, "MAX_HANDSHAKE_DELAY_SECONDS", 0.01)
+    monkeypatch.setattr(listener, "_MAX_HANDSHAKE_DELAY_SECONDS", 0.01)
     clients, accepted = connect_clients(client_count)
     time.sleep(0.05)
     await run_iterations(50)
@@ -90,15 +91,36 @@ def list_client_indices(clients, accepted):
 async def test_under_overload_the_newest_connections_get_their_handshakes_first(
     connect_clients, monkeypatch
 ):
-    monkeypatch.setattr(listener, "MAX_HANDSHAKE_DELAY_SECONDS", 60)
+    monkeypatch.setattr(listener, "_MAX_HANDSHAKE_DELAY_SECONDS", 60)
     clients, accepted = connect_clients(100)
     time.sleep(0.3)
     await wait_until(lambda: len(accepted) == 100, 10, 0.01)
     assert list_client_indices(clients, accepted) == [*range(68, 100), *reversed(range(68))]
 
 
-async def test_a_deferred_connection_is_shed_no_earlier_than_a_queued_one(connect_clients):
+async def test_a_connection_waits_for_seconds_instead_of_being_shed(connect_clients):
+    _, accepted = connect_clients(100)
+    time.sleep(1.5)
+    await wait_until(lambda: len(accepted) == 100, 10, 0.01)
+
+
+async def test_deferred_connections_leave_descriptors_to_new_ones(connect_clients, monkeypatch):
+    monkeypatch.setattr(listener, "_UNDEFERRED_FILE_COUNT", 100)
+    open_count = len(os.listdir("/proc/self/fd"))
+    # The clients take 120 descriptors, which leaves about 50 for all accepted connections.
+    clients, accepted = connect_clients(120, max_descriptor=open_count + 270)
+    time.sleep(0.3)
+    await run_iterations(500)
+    indices = list_client_indices(clients, accepted)
+    assert 40 < len(indices) < 60
+    assert sorted(indices) == list(range(120 - len(indices), 120))
+
+
+async def test_a_deferred_connection_is_shed_no_earlier_than_a_queued_one(
+    connect_clients, monkeypatch
+):
     """The SDK recognizes overload by that delay."""
+    monkeypatch.setattr(listener, "_MAX_HANDSHAKE_DELAY_SECONDS", listener.MIN_SHED_DELAY_SECONDS)
     start_time = time.monotonic()
     clients, accepted = connect_clients(100, handshake_seconds=0.03)
     time.sleep(0.3)
@@ -108,7 +130,7 @@ async def test_a_deferred_connection_is_shed_no_earlier_than_a_queued_one(connec
             clients[0].recv(1)
         return time.monotonic() - start_time
 
-    assert await asyncio.to_thread(wait_for_reset) >= listener.MAX_HANDSHAKE_DELAY_SECONDS
+    assert await asyncio.to_thread(wait_for_reset) >= listener._MAX_HANDSHAKE_DELAY_SECONDS
     assert 0 not in list_client_indices(clients, accepted)
 
 
@@ -125,7 +147,7 @@ async def test_slow_handshakes_do_not_share_an_iteration(connect_clients):
     "connection has the same priority",
 )
 async def test_a_flood_of_new_connections_sheds_no_probe(connect_clients, monkeypatch):
-    monkeypatch.setattr(listener, "MAX_HANDSHAKE_DELAY_SECONDS", 0.01)
+    monkeypatch.setattr(listener, "_MAX_HANDSHAKE_DELAY_SECONDS", 0.01)
     (probe, *_), accepted = connect_clients(100)
     time.sleep(0.05)
     await run_iterations(50)
