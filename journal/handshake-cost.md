@@ -39,3 +39,26 @@ one request. The nodes were mostly idle, so the figures include wake-ups and col
 
 The worst run waited 7 s for its host's processors. The rest of OpenSSL's time is the key exchange, the signature and
 its provider lookups, which Python's `ssl` module cannot change. The group stays the host's choice.
+
+## Waiting instead of backing off
+
+An overloaded node shed every connection after 1 s, and its site then slept for a random time. Near the end of a
+recovery, the nodes idled while the last sites slept. The shedding dates from a queue that was served oldest first.
+Since deferred connections are served newest first, an old one costs only a descriptor.
+
+`benchmarks/recovery.py --sites 12000 --cores-per-node 1 --processes 28 --outage 5 --interval 40 --uploads typical --faults restart`
+ran alternately on the same machine, with SDK sites and the host's group P-384. Every history passed. Times count from
+the nodes' start.
+
+| Design | Last blend |
+|---|---|
+| Shed after 1 s (691310f4) | 37.8, 29.3, 33.7 s |
+| **Shed after 8 s** | 23.8 s |
+| The same, and the SDK subtracts the wait from its backoff | 25.0, 24.6 s |
+
+The SDK's change gains nothing and was dropped, so sites of 0.3.1 gain as much. The 8 s stay below the SDK's connect
+timeout, because a site opens no optional connection after it has been shed. A process that is short of descriptors
+gives the oldest deferred connection's to the new one.
+
+At their peak, the nodes served 810 sites a second, which gives a limit of 14.8 s. The recovery took 2.3 times that, and now
+takes 1.65 times. The target of 1.4 is missed by the 4.5 s from the start to the first blend.
