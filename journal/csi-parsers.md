@@ -50,6 +50,8 @@ that keeps each second record, and gains little. In an empty room, the mean of `
 - An agent that led its session took the serial port as its controlling terminal, and died of SIGHUP when
   the port was disconnected. With the documented `stty` settings, the port also echoed every byte.
 - `inspect --seconds` never ended on a silent sensor, and a live agent never said why it skipped packets.
+- Two receivers in empty rooms that sent to one UDP port gave a `motion_320ms` of 0.21, where one person
+  gives 0.26. The source address is now part of a datagram's layout.
 - UTF-16 logs, three kinds of compression and other ESP32 firmware had errors that did not name the cause.
 
 ## Time

@@ -140,9 +140,10 @@ class PacketReader:
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
             receiver.bind((address.hostname, address.port))
             while True:
-                payload = receiver.recv(CHUNK_SIZE)
+                payload, (source_host, _) = receiver.recvfrom(CHUNK_SIZE)
                 if packet := nexmon.decode_datagram(payload, time.time(), self.skip_counts):
-                    yield packet
+                    # The difference between two sensors' channels would look like motion.
+                    yield packet._replace(layout=(source_host, packet.layout))
                 self._report_skipped_packets()
 
 

@@ -219,3 +219,25 @@ def test_a_long_run_of_skipped_packets_is_logged_once_before_the_input_ends(capl
     (message,) = caplog.messages
     assert "consecutive packets" in message
     assert "other transmitter" in message
+
+
+def test_datagrams_of_two_receivers_have_different_layouts():
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        address = probe.getsockname()
+    is_done = threading.Event()
+
+    def send_datagrams():
+        for index in itertools.cycle((1, 2)):
+            if is_done.wait(0.005):
+                return
+            with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                sender.bind((f"127.0.0.{index}", 0))
+                channel = np.full((1, 64), index)
+                sender.sendto(writers.encode_datagram(0x65, channel, bytes(6)), address)
+
+    threading.Thread(target=send_datagrams, daemon=True).start()
+    packets = list(itertools.islice(read_packets(f"udp://127.0.0.1:{address[1]}", "nexmon"), 6))
+    is_done.set()
+    assert len({x.layout for x in packets}) == 2
+    assert len({(x.layout, x.amplitudes[0, 5]) for x in packets}) == 2
