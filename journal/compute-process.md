@@ -46,7 +46,7 @@ round. So a node starts once the inputs have been unchanged for as long as the r
 stay unchanged. A fleet whose uploads never pause starts no such job.
 
 **One late upload discards everything.** A real fleet of 400,000 will rarely be silent for the last 15 s, so plan with the figures
-without it. The load driver's uploads end at 95% of a round by default, which favours it; `--upload-window 0.998` does not. An early job also
+without it. The load driver's uploads end at 95% of a round by default, which favours it unless one of its SDK sites is late; `--upload-window 0.998` does not. An early job also
 holds a second prepared round and a second board. Keeping the blends if only a site outside the reference set has changed was not built.
 
 ## Measurements
@@ -61,7 +61,7 @@ All answers were right. "Before" is the parent of the commit that added the proc
 | The same, `--upload-window 0.8` | 1.5 s, 2.1 s | 0.88 ms, 3.54 ms |
 
 In the last row, the jobs that were kept started only 1 s and 0.1 s early, although the driver's uploads were due 6 s before the
-close. The cause was not isolated; the 20 SDK sites and delayed uploads are candidates. So the process saves latency and no CPU time, and the
+close: the 20 simulated SDK sites beside it upload until 0.5 s before the close. So the process saves latency and no CPU time, and the
 early start's full gain was not shown at this size.
 
 | `--cores-per-node 4 --sites 4000 --interval 8 --rounds 4 --upload-window 0.98` | Close to blend p99 | A node's peak memory |
