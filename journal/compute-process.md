@@ -74,6 +74,20 @@ The state process no longer imports Numba, which saves 80 MB of its resident set
 
 After every node of 40,000 sites restarted, a node had its blends 6.4 s after it listened. The last site had one after 24 s, because of handshakes and backoff.
 
+**At 400,000 sites the target of 10 s was missed.** One run on an idle machine, with `--cores-per-node 4 --interval 240 --upload-window 0.995`
+and 24 front ends on each node, gave a p50 of 12.0 s and a p99 of 19.5 s, against 19.6 s and 33.4 s for version 0.3.1 in rounds of 600 s. A node
+loaded for 0.45 s, prepared for 1.9 s and planned for 1.9 s, which is over twice their times alone. Over the whole round, its compute process used 52 s
+of CPU time. The 19.5 s hold 78 core-seconds, so other processes took at least a third. The roofline above leaves out their other work: every site
+sent a watch, and the next round's uploads began at once. That run was not profiled. Front ends used 4.9 ms for each site, with 2.4 handshakes and
+6 GET requests, and a node peaked at 9.0 GiB without its boards.
+
+Two periodic scans in the front ends were then timed by themselves, for one node's share:
+
+| Scan | Before | Change |
+|---|---|---|
+| 133,000 held watches | 21 ms, four times a second | Skipped until a node's state changes or a deadline passes |
+| The timeouts of 270,000 connections | 130 ms, every 2 s | Finding candidates every 8 s took 210 ms. It would save 4% of a core, and was dropped |
+
 ## What went wrong
 
 - **A cancelled job kept its board.** A task keeps its `CancelledError`, whose frames refer to the job, and the process collects cycles rarely.

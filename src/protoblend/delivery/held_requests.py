@@ -40,6 +40,8 @@ class NodeWatches:
     def __init__(self) -> None:
         self._computing_urls: Collection[str] = ()
         self._watches: dict[Request, _Watch] = {}
+        # No watch is due before this time, unless `_computing_urls` changes.
+        self._due_time = math.inf
 
     def hold_request(
         self, request: Request, url: str, wait_seconds: float, release: Callable[[], None]
@@ -48,19 +50,26 @@ class NodeWatches:
         if url in self._computing_urls and wait_seconds and request.connection.is_authenticated:
             deadline = time.monotonic() + min(wait_seconds, MAX_WATCH_SECONDS)
             self._watches[request] = _Watch(url, deadline, release)
+            self._due_time = min(self._due_time, deadline)
             request.on_abort = functools.partial(self._watches.pop, request)
         else:
             release()
 
     def release_requests(self, computing_urls: Collection[str]) -> None:
         """Call this several times a second."""
-        self._computing_urls, now = computing_urls, time.monotonic()
+        now = time.monotonic()
+        if computing_urls == self._computing_urls and now < self._due_time:
+            return
+        self._computing_urls = computing_urls
         urgent_requests, other_requests = [], []
         for request, watch in self._watches.items():
             if computing_urls and watch.url not in computing_urls:
                 urgent_requests.append(request)
             elif not computing_urls or watch.deadline <= now:
                 other_requests.append(request)
+        deadlines = (watch.deadline for watch in self._watches.values())
+        has_due_watch = bool(urgent_requests or other_requests)
+        self._due_time = now if has_due_watch else min(deadlines, default=math.inf)
         del urgent_requests[_MAX_URGENT_WATCH_COUNT:], other_requests[_MAX_OTHER_WATCH_COUNT:]
         for request in urgent_requests + other_requests:
             request.on_abort = None
