@@ -11,12 +11,16 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [label-requests](label-requests.md) | Which periods a site asks about | |
+| [drift](drift.md) | Drift between days | |
+| [model-ablation](model-ablation.md) | Which rules of the site model pay | |
+| [upload-masking](upload-masking.md) | Noise that needs no sample identity | |
 | [blend-trust](blend-trust.md) | How far a site trusts its blend | |
 | [ok-status](ok-status.md) | When a count is `ok` | |
 | [self-scoring](self-scoring.md) | How a site measures its error and gain | |
 | [sample-keys](sample-keys.md) | What identifies a sample, the table of imported labels, and the expiry of rows | |
 | [block-log](block-log.md) | A sample keeps its block across corrections and resets | |
-| [sample-noise](sample-noise.md) | Noise on published samples: its protection and its cost | In part, by [block-log](block-log.md) |
+| [sample-noise](sample-noise.md) | Noise on published samples: its protection and its cost | By [upload-masking](upload-masking.md) |
 | [wrong-counts](wrong-counts.md) | Counts that were confidently wrong | In part, by [ok-status](ok-status.md) |
 | [label-ledger](label-ledger.md) | Which source gave which label | By [sample-keys](sample-keys.md) |
 | [block-means](block-means.md) | Telling slow noise from a span of counts, and each parameter's effect | |
@@ -76,6 +80,10 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [state-in-arrays](state-in-arrays.md) | Sites and receipts in arrays | |
+| [storage-process](storage-process.md) | A process that stores and replicates uploads | |
+| [compute-process](compute-process.md) | A compute process, polls in the front ends, and computing before the close | |
+| [handshake-cost](handshake-cost.md) | What a handshake costs, and how long it may wait | |
 | [costs-of-0.4.0-fixes](costs-of-0.4.0-fixes.md) | What the fixes of 0.4.0 cost in speed | |
 | [load-driver](load-driver.md) | A driver that holds 800,000 TLS connections on one machine, and version 0.3.1 under it | |
 | [scheduling](scheduling.md) | Which node computes which blend | |
@@ -99,6 +107,9 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [csi-parsers](csi-parsers.md) | Raw CSI: cut packets without checksums, and sensor clocks | |
+| [csi-features](csi-features.md) | One feature set for all hardware | |
+| [csi-still-people](csi-still-people.md) | People who keep still | |
 | [strict-reader](strict-reader.md) | One CSV reader without look-ahead | |
 | [label-exports](label-exports.md) | Label files of several rooms, and entries and exits | |
 | [row-times-and-silence](row-times-and-silence.md) | Rows that no label may match, and `no_data` | |
@@ -113,6 +124,8 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [join-tokens](join-tokens.md) | Who creates a joining site's token | |
+| [site-settings](site-settings.md) | Central settings and health | |
 | [key-epochs](key-epochs.md) | Certificates' start times as a counter in the log | |
 | [certificate-delivery](certificate-delivery.md) | Sending certificates to the nodes, with one TLS context | |
 | [backup-pin](backup-pin.md) | Holding retention back during a backup, and streaming it | |
