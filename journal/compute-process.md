@@ -94,6 +94,8 @@ Two periodic scans in the front ends were then timed by themselves, for one node
   A test now runs without the collector.
 - **The benchmark missed the boards.** Their pages are in no process's proportional set size. It now adds the files' sizes.
 - **Only one retired job could go on.** With slow disks it held that slot for 45 s, and each later round was cancelled at the next close. Four may now go on.
+- **A reloaded state kept the old jobs.** After a majority had contradicted an applied close, the node still served its own blend of
+  that round. Jobs and indexes are keyed by round, so the process is now replaced, and the cache of manifests ends with its state.
 - **Refusals were counted late.** A front end reports its own four times a second, so the state process counts those that it decides.
 
 ## What remains

@@ -20,6 +20,7 @@ from tests.support.operations import (
     assert_receipts_exist,
     call_node,
     call_until_answered,
+    run_round,
     send_uploads,
 )
 
@@ -72,6 +73,41 @@ async def test_an_undetectable_rollback_leaves_one_history_that_a_resend_complet
     await cluster.wait_until_ready()
     for name in cluster.names:
         await asyncio.to_thread(assert_receipts_exist, config, tokens, [receipt, *receipts], name)
+
+
+@pytest.mark.fault_matrix
+async def test_a_running_node_discards_the_blends_of_a_contradicted_history(create_cluster):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "tram"])
+
+    async def fetch_blend(name):
+        path = "/v1/sites/bus/blend"
+        return await asyncio.to_thread(
+            call_until_answered, config, tokens["bus"], "GET", path, None, name
+        )
+
+    async def list_manifest_sites(name):
+        url = config.urls[cluster.names.index(name)]
+        path, api = "/v1/admin/rounds/1/manifest", ApiClient(config)
+        return (await asyncio.to_thread(api.call_admin, "GET", path, url=url))["site_ids"]
+
+    await cluster.kill_nodes("node3")
+    copy = await cluster.copy_data_directory("node1")
+    await asyncio.to_thread(run_round, config, tokens)
+    lost_answer = await fetch_blend("node2")
+    assert await list_manifest_sites("node2") == ["bus", "tram"]
+    async with cluster.pause_nodes("node2"):
+        await cluster.kill_nodes("node1")
+        await cluster.damage_disk("node1", "device-rollback", copy)
+        cluster.start_nodes("node1", "node3")
+        await cluster.wait_until_ready("node1", "node3")
+        await asyncio.to_thread(run_round, config, {"bus": tokens["bus"]})
+        expected = await fetch_blend("node1")
+    assert (expected[0], expected[1]["round"]) == (200, lost_answer[1]["round"])
+    assert expected != lost_answer
+    await wait_until(lambda: cluster.count_log_lines("node2", "reloading the state"))
+    assert await fetch_blend("node2") == expected
+    assert await list_manifest_sites("node2") == ["bus"]
 
 
 @pytest.mark.fault_matrix

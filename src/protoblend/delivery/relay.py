@@ -79,7 +79,7 @@ class DeliveryRelay:
         """Tell the front ends of any change."""
         follower, compute = self._follower, self._compute.status
         status = messages.DeliveryStatus(
-            0 if follower.failure else follower.state.round,
+            0 if follower.failure or follower.current_state is None else follower.state.round,
             self._checker.get_registry_version(),
             compute.started_round,
             compute.boards,

@@ -57,6 +57,7 @@ class ComputeClient:
         self._update_signal, self._copy_signal = Signal(), Signal()
         self._silent_ping_count = 0
         follower.entry_listeners.append(self._queue_entry)
+        follower.discard_listeners.append(self._replace_process)
 
     @property
     def computed_round(self) -> int:
@@ -106,6 +107,11 @@ class ComputeClient:
                 self.status = messages.ComputeStatus()
                 self.on_status()
         self._metrics.compute_restarts.inc()
+
+    def _replace_process(self) -> None:
+        """Its jobs and caches are keyed by round, and the majority's rounds may differ."""
+        if self._channel is not None:
+            self._channel.close()
 
     def _queue_entry(self, entry: bytes) -> None:
         if self._copied_state is self._follower.current_state:

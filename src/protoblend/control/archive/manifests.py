@@ -5,7 +5,7 @@ from typing import Protocol
 
 import msgspec
 
-from protoblend.control.state.machine import ClusterState
+from protoblend.control.state.machine import ClosedRound, ClusterState
 from protoblend.control.state.receipts import RoundReceipts
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.rounds import Manifest
@@ -34,6 +34,8 @@ class ReceiptArchive:
         self._reader = reader
         # From the least to the most recently used, with their sizes in bytes.
         self._manifests: dict[int, tuple[asyncio.Task[Manifest], int]] = {}
+        # Identifies their state. A reloaded one may have other rounds with the same numbers.
+        self._closed_rounds: dict[int, ClosedRound] | None = None
         self._size_bytes = 0
         # The open round at the last removal of expired manifests.
         self._pruned_round = 0
@@ -83,7 +85,9 @@ class ReceiptArchive:
         )
 
     def _remove_expired_manifests(self) -> None:
-        if (state := self._follower.state).round != self._pruned_round:
+        if (state := self._follower.state).closed_rounds is not self._closed_rounds:
+            self._closed_rounds, self._manifests, self._size_bytes = state.closed_rounds, {}, 0
+        if state.round != self._pruned_round:
             self._pruned_round = state.round
             for round_number in list(self._manifests):
                 if state.get_stored_round(round_number) is None:

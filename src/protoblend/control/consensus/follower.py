@@ -104,6 +104,8 @@ class LogFollower:
         self.batch_interval_seconds = 0.0
         # Called with each entry, after it has been applied.
         self.entry_listeners: list[Callable[[bytes], None]] = []
+        # Called when the state is discarded, because a majority contradicts an applied entry.
+        self.discard_listeners: list[Callable[[], None]] = []
         self._replicator = replicator
         self._read_signal = Signal()
         self._count_workers = count_workers
@@ -356,6 +358,8 @@ class LogFollower:
                 logger.error("%s; reloading the state", error)
                 async with self._apply_lock:
                     self.current_state, self.applied_index = None, 0
+                    for listener in self.discard_listeners:
+                        listener()
             await self._load_checkpoint(start_index)
 
     async def _apply_pages(self) -> None:
