@@ -16,9 +16,6 @@ class Parameters(NamedTuple):
     # The weights of the fleet's deviations at a label deficit of 1, and of session effects.
     fleet_weight: float = 4.0
     session_weight: float = 6.0
-    # The weights of the empty room's offset, and of the variance of runs across the curve.
-    empty_drift_weight: float = 0.7
-    run_drift_weight: float = 2.0
     # The standard deviation of the logarithm of the receiver's gain.
     gain_deviation: float = 0.06
     # As samples of the noise: a difference of consecutive rows, and a row's residual.

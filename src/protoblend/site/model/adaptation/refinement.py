@@ -7,7 +7,7 @@ along the curve only as far as they are seen to span it; the interval includes t
 2. Quiet rows are the empty room (`empty_room.py`).
 3. The rows' extremes fix the position along the curve (`alignment.py`).
 4. Expectation-maximization corrects the rest, mostly across the curve.
-5. The rows' residuals and drift (`drift.py`) give the final metric, and steps 3 and 4 run again.
+5. The rows' residuals give the final metric, and steps 3 and 4 run again.
 
 Every adaptation starts from the labelled curve, and none reaches a prototype.
 """
@@ -18,7 +18,6 @@ import numpy as np
 
 from protoblend.site.arrays import Floats, Rows, compute_softmax
 from protoblend.site.model.adaptation.alignment import Sample, align_curve, estimate_curve_error
-from protoblend.site.model.adaptation.drift import estimate_drift_directions
 from protoblend.site.model.adaptation.empty_room import (
     EmptyRoom,
     estimate_vacancy_log_odds,
@@ -87,9 +86,7 @@ def adapt_to_rows(
         block_means = np.tile(mean, (len(split_runs(rows)), 1))
     vacancy_log_odds = estimate_vacancy_log_odds(rows, curve, metric, parameters)
     sample = Sample(rows, is_empty, block_means, has_blocks, vacancy_log_odds)
-    adaptation, posteriors = _fit_curve(curve, metric, sample, parameters)
-    residuals = _compute_residuals(rows, adaptation, posteriors)
-    drift = estimate_drift_directions(sample, posteriors, curve, site, parameters)
+    residuals = _compute_residuals(rows, *_fit_curve(curve, metric, sample, parameters))
     # A metric is the largest array of a fit, so only one exists at a time.
     del metric
     scatter = site.occupied_scatter if empty_room else site.scatter
@@ -97,7 +94,7 @@ def adapt_to_rows(
     del residuals
 
     def fit_site(site: ScaledSite) -> Adaptation:
-        metric = site.estimate_metric(scatter, drift)
+        metric = site.estimate_metric(scatter)
         adaptation, _ = _fit_curve(site.estimate_curve(metric), metric, sample, parameters)
         deviations = adaptation.count_deviations
         if empty_room:

@@ -96,22 +96,22 @@ class ScaledSite:
         self._label_deficit = data.label_deficit
         repeat_count = np.count_nonzero(np.diff(data.labels) == 0)
         # The share of the samples that have the label of the one before them.
-        self.label_persistence = repeat_count / max(len(data.labels) - 1, 1)
+        self._label_persistence = repeat_count / max(len(data.labels) - 1, 1)
 
     @cached_property
     def class_count(self) -> int:
         labels = np.append(self._data.labels, self.blend.labels if self.blend else [])
         return min(int(labels.max(initial=0)), self._data.max_count) + 1
 
-    def estimate_metric(self, scatter: Scatter, *other_errors: Floats) -> Metric:
+    def estimate_metric(self, scatter: Scatter) -> Metric:
         """Return the metric of the noise in `scatter`, and of the known errors of the means."""
         history, parameters = self._data.history, self._data.parameters
-        errors = [self._estimate_session_effects(), self._gain_errors, *other_errors]
+        errors = [self._estimate_session_effects(), self._gain_errors]
         if history and self.blend:
             origin = history.latest.means.mean(axis=0)
             deviations = self.scaler.scale_differences(history.fleet_deviations, origin)
             # Labels from many separate runs show the site's own curve, unlike a few recordings.
-            share = np.clip(2 * self.label_persistence**2, self._label_deficit, 1)
+            share = np.clip(2 * self._label_persistence**2, self._label_deficit, 1)
             weight = np.sqrt(parameters.fleet_weight * self._label_deficit * share)
             errors.append(weight * np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION))
         return estimate_metric(scatter, np.vstack(errors), self._min_variances, parameters)
@@ -246,7 +246,7 @@ class ScaledSite:
         weight = self._data.parameters.session_weight / (
             1 + (variance / _MAX_SESSION_VARIANCE) ** 3
         )
-        return np.asarray(np.sqrt(weight) * self.label_persistence**2 * residuals)
+        return np.asarray(np.sqrt(weight) * self._label_persistence**2 * residuals)
 
     @cached_property
     def blend(self) -> ClassMeans | None:
