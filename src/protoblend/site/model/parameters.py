@@ -85,7 +85,7 @@ class Parameters(NamedTuple):
     half_beyond_share: float = 10.0
     row_beyond_weight: float = 0.3
     # Even with many labels, half the weight needs the first share. That falls by a factor of e with
-    # each second share of the rows beyond the unadapted curve.
+    # each second share of the rows that are beyond the unadapted curve or match a higher class.
     min_half_beyond_share: float = 0.15
     unadapted_beyond_share: float = 0.03
     # A count that the site has not labelled gets the full weight as the row's misfit without the

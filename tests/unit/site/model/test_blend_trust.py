@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from protoblend import SiteModel
+from protoblend import SiteModel, create_encoder
 from protoblend.site.model.counting.curve_fit import CurveCounts
 from protoblend.site.model.counting.trust import BlendTrust
 from protoblend.site.model.parameters import Parameters
@@ -94,3 +94,15 @@ def test_peers_in_a_larger_room_rarely_raise_the_counts_of_a_fully_labelled_one(
             counts.append(model.estimate_counts(rows).counts)
         shares.append(np.mean(np.hstack(counts) > 5))
     assert shares[0] < min(0.01, shares[1] / 2)
+
+
+def test_rows_that_match_higher_classes_give_those_classes_the_full_weight():
+    errors = []
+    for floor in (Parameters().min_half_beyond_share, 0.0):
+        site, encoder = ToySite(), create_encoder(24)
+        model = SiteModel(encoder, parameters=Parameters(min_half_beyond_share=floor))
+        model.add_samples(*site.draw(60, ALL_CLASSES[:9]))
+        model.add_unlabelled_rows(site.draw(3000)[0])
+        model.apply_blend(create_blend(encoder, ToySite(seed=99).means))
+        errors.append(site.compute_mae(model))
+    assert errors[0] < 1.05 * errors[1]

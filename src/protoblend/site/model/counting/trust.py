@@ -78,7 +78,9 @@ def estimate_trust(
     is_matched = _compute_matches(local, shared, data.label_deficit, parameters) == 1
     is_matched &= shared.medians > data.max_label + 0.5
     floor = parameters.min_half_beyond_share if len(data.unlabelled) else 0
-    floor *= np.exp(-unadapted_share / parameters.unadapted_beyond_share)
+    # Drift also puts rows beyond the curve, but rarely at a class of the blend.
+    independent_share = unadapted_share + local.compute_occupied_share(is_matched)
+    floor *= np.exp(-independent_share / parameters.unadapted_beyond_share)
     return BlendTrust(
         np.append(0, weights.cumsum()),
         np.isin(classes, data.labels),
