@@ -3,7 +3,7 @@
 ## Problem
 
 The site model had grown to 5,500 lines, with a rule for each reported bug. The aim was to delete each rule whose removal costs nothing on held-out
-data, and 1,200 lines in all. **Only four rules could go.** Most of the others change nothing on the benchmarks, but a test of a real bug fails without them.
+data, and 1,200 lines in all. **Only three rules could go.** Most of the others change nothing on the benchmarks, but a test of a real bug fails without them.
 
 ## Method
 
@@ -30,6 +30,7 @@ star, I also ran the failed tests without that rule alone. For the others, the t
 | The unadapted fallback* | -0.01 to 0 | 0 | A test of stale rows |
 | The largest gain of a run* | -0.01 to +0.01 | -0.01 to 0 | Tests of a change of gain |
 | No adaptation to sparse rows* | 0 | 0 | A test of sparse features |
+| A low anchor that stands for the empty room* | -0.01 to 0 | 0 to +0.01 | A test of an empty night on `multipath`, which loses 0.2 without it. The [drift terms](drift.md) hid that, so the rule was deleted with them in place, and restored after their removal |
 | The limit on the gain | 0 | 0 | Tests of people who look like a gain |
 | The quiet rows' nearest count | 0 | 0 | Tests of people who keep still |
 | The mode `fallback`, glitches, the choice between blends, rare classes, samples of one count | 0 | 0 to +0.01 | A test each |
@@ -37,7 +38,6 @@ star, I also ran the failed tests without that rule alone. For the others, the t
 | The blend's signal strength | -0.01 to 0 | 0 | Other clients implement it from the reference and its test vectors |
 | Detecting a blend that copies the site* | 0 | 0 | **Deleted**. In a test, a copy raises the error by up to 3% |
 | The variance of the signal's strength* | -0.01 to +0.01 | 0 | **Deleted** |
-| A low anchor that stands for the empty room* | -0.01 to 0 | 0 to +0.01 | **Deleted** |
 | Dropping the runs before a sudden change* | -0.03 to +0.01 | 0 | **Deleted** |
 
 The last rule was meant for a change of gain, so I also scored that condition, on 32 site-days. Without the rule, occupied rows improved by 0.01 to 0.14.

@@ -100,9 +100,11 @@ def align_curve(
     covariances = error.total[classes[:, :, None], classes[:, None, :]] + noise
     logits = _compute_log_priors(classes, curve.prior, sample.vacancy_log_odds, parameters)
     logits += _compute_log_likelihoods(classes, covariances, anchors, curve, metric, parameters)
-    distances = np.linalg.norm(metric.whiten_noise(curve.means - anchors[0]), axis=1)
+    distances = np.array(
+        [np.linalg.norm(metric.whiten_noise(curve.means - anchor), axis=1) for anchor in anchors]
+    )
     low_variance = 0.0
-    if curve.extrapolates_empty_class and not sample.is_empty.any() and distances.argmin() == 0:
+    if curve.extrapolates_empty_class and not sample.is_empty.any() and distances[0].argmin() == 0:
         # The rows do not refute the other hypotheses, so the interval keeps them.
         low_variance = float(compute_softmax(logits) @ classes[:, 0] ** 2)
         # Under another hypothesis, the regression would move an extrapolated class 0 past the rows.
@@ -119,10 +121,11 @@ def align_curve(
         mobility *= 1 - curve.label_deficit * (1 - max(signal_share, posteriors[:, 0].max()))
     # The occupied anchors' counts are guesses, so a curve that still fits the rows outweighs them.
     share = mobility * max(error.drift_share, posteriors[:, 0].min() * curve.label_deficit)
-    # The empty room outweighs an extrapolated class 0.
-    is_empty_class_free = sample.is_empty.any() and curve.extrapolates_empty_class
+    # The low anchor outweighs an extrapolated class 0, unless it lies at an occupied class.
+    has_empty_anchor = sample.is_empty.any() or _is_low_anchor_empty(distances, curve, metric)
+    is_empty_class_free = has_empty_anchor and curve.extrapolates_empty_class
     across[int(is_empty_class_free) :] *= share
-    along[int(sample.is_empty.any()) :] *= share
+    along[int(sample.is_empty.any() or is_empty_class_free) :] *= share
 
     counts = np.arange(len(curve.means))
     centers = posteriors[:2] @ counts
@@ -139,6 +142,15 @@ def align_curve(
         + low_variance * (counts == 0)
         + curve.label_deficit * (parameters.unspanned_share * unspanned) ** 2,
     )
+
+
+def _is_low_anchor_empty(distances: Floats, curve: LabelledCurve, metric: Metric) -> bool:
+    """Return whether it is nearest to class 0, or over half a step from every occupied class.
+
+    `distances` are by `[anchor, class]`. That of the high anchor is drift, and is subtracted.
+    """
+    step = np.linalg.norm(metric.whiten_noise(curve.means[2] - curve.means[1]))
+    return bool(distances[0].argmin() == 0 or distances[0].min() > distances[1].min() + step / 2)
 
 
 def _find_anchors(
