@@ -139,6 +139,9 @@ counts above the labels their full weight. The half weight now has a floor of 0.
 | A constant 0.21, with the other constants searched again | 9 / 0.03 | 5 / 0.00 | 2 / 0.00 | 2 / 0.16 |
 | **0.15, vanishing** | 12 / 0.03 | 8 / 0.00 | 5 / -0.01 | 3 / 0.28 |
 
+The floor also held back rows that clearly matched higher classes of the blend. In a test with labels of 0 to 8 and rows of 0 to 20, those classes got 70% of the weight, and the MAE rose
+from 0.21 to 0.32. The share of matching rows now lowers the floor too. That restores 0.21, and changes no figure of the recorded sites with 4 or 10 answers and peers in the other room.
+
 Nothing else moved the trade of gain against harm:
 
 - Logistic weights for the moves within and above the labels, from about 10 of 30 signals, kept more of the gain with 3 labels (0.36 against 0.23). They harmed 22% to 27% of the

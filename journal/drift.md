@@ -3,8 +3,8 @@
 ## Problem
 
 Drift between days is the largest part of the error on Wi-CaL: an earlier prototype measured 0.24 from the rows' noise, and 0.73 with
-drift. The aim was an MAE of 0.85 with 10 labels and 0.75 with 100, from about 1.3 and 0.9. **That failed.** What remains lowers the error by
-about 0.03, and not in every benchmark.
+drift. The aim was an MAE of 0.85 with 10 labels and 0.75 with 100, from about 1.3 and 0.9. A second aim was no loss on any other recording or generator.
+**Both failed, so the product has no model of drift between days.** Commit `330b6c9b` has the best attempt, in `site/model/adaptation/drift.py`, with its tests.
 
 ## Method
 
@@ -33,14 +33,18 @@ several recordings. I looked for them in the unlabelled rows.
 | Session effects at weight 15, not 6 | 0 | -0.020 | -0.016 | -0.005 | +0.001 | +0.009 | +0.006 | +0.002 |
 
 On the second seed, the chosen pair gave -0.030, -0.024, -0.032 and -0.043 with 3, 10, 30 and 100 labels. It cost 0.071 with labels of low counts alone,
-0.019 on WiCount and at most 0.004 on a generator. So the gain is small and not free. I kept it because it also holds for answers to label requests, which is how
-sites should be labelled. The offset's weight in the product falls a little faster with few labels than in these runs.
+0.019 on WiCount and at most 0.004 on a generator. So the gain is small and not free. At first I kept it, because it also holds for answers to label requests, which is how
+sites should be labelled. The offset's weight in `330b6c9b` falls a little faster with few labels than in these runs.
 
 The full benchmarks, which also include [the deleted rules](model-ablation.md), agree only in part. Without a blend, seed 4 at 300 rows an hour went from 1.40, 1.16 and 0.96 to 1.36, 1.14 and 0.91
 with 10, 30 and 100 labels. Seed 0 at 1,200 rows an hour went from 1.17 to 1.15 with 30 labels, but from 0.92 to 0.94 with 100.
 
-A later run found one more cost. On `latent` with `correlated`, the runs' residuals raise the MAE from 0.650 to 0.675, and the empty room's offset changes nothing. The aim of no loss
-on any generator is therefore missed too. `Parameters.run_drift_weight = 0` removes that cost, and the gain of about 0.04 with answers.
+A later run found one more cost. On `latent` with `correlated`, the runs' residuals raise the MAE from 0.650 to 0.675, and the empty room's offset changes nothing.
+
+## Why the terms were removed
+
+With them, the MAE was 1.27 with 10 labels and 0.90 with 100, far from the aim. Their gain of about 0.03 was measured in the two rooms on which their
+weights were chosen. On the only other recording, WiCount, they lost 0.01 to 0.02, and on `latent` up to 0.025. Nothing shows that a new room would gain.
 
 ## Failures
 
