@@ -43,6 +43,15 @@ owner may be anyone.
 So `install` and `restore` now write the fingerprint of what they installed into the bundle. A different certificate there is a
 replacement, with the same effect as a recorded one. A replacement on the node's machine still changes no file that a restore reads.
 
+## A withdrawn certificate in a restore
+
+A restore skipped only certificates with a record in `certificates.replaced`. With an updated `trusted.pem` alone, or a withdrawal
+in the commit log, it still installed the withdrawn one. It now unites the withdrawals of all its sources, and records them in the new state.
+
+If every source predates the replacement, two histories give it the same bytes: the certificate is current, or another directory has
+replaced it. Dropping every certificate of the operator's CA would lock out the sites in the first. So the output names the serial
+number of each kept one, and what to do in the second. `tests/unit/admin/backup/test_restored_certificates.py` has all three cases.
+
 ## A node that dies during a rotation
 
 [Both earlier fixes](bugs/bug-dead-node-stalls-rotation.md) reacted to the first silence, which a restart also causes. A node that stays

@@ -20,6 +20,7 @@ from protoblend.admin.backup.histories import History
 from protoblend.admin.backup.later_registry import LaterRegistry
 from protoblend.admin.backup.restored_admin import replace_admin_token
 from protoblend.admin.backup.restored_bundles import write_restored_bundles
+from protoblend.admin.backup.restored_certificates import read_withdrawn_fingerprints
 from protoblend.admin.backup.withdrawn_tokens import TokenHolders
 from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
@@ -98,6 +99,15 @@ def create_restored_cluster(
     staging_directory.mkdir()
     other_directories = [history.cluster.directory for history in later.others]
     other_directories += filter(None, [source.backup_directory])
+    withdrawn_fingerprints = read_withdrawn_fingerprints(
+        [old_cluster.directory, *other_directories]
+    )
+    for registry in (state, *(history.registry for history in (later.named, *later.others))):
+        if isinstance(registry, ClusterState):
+            withdrawn_fingerprints.update(registry.key_record.withdrawn_fingerprints)
+    state.key_record = replace(
+        state.key_record, withdrawn_fingerprints=tuple(sorted(withdrawn_fingerprints))
+    )
     cluster, notes = write_restored_bundles(
         old_cluster,
         other_directories,
@@ -105,6 +115,7 @@ def create_restored_cluster(
         staging_directory,
         config,
         source.survivor_directories,
+        withdrawn_fingerprints,
     )
     if later.is_admin_token_withdrawn:
         replace_admin_token(state, staging_directory, old_cluster.directory)

@@ -1,7 +1,7 @@
 """Writes a restored cluster's directory and bundles, with the old one's secrets and options."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
@@ -37,7 +37,8 @@ def write_restored_bundles(
     registry: Registry,
     directory: Path,
     config: ClusterConfig,
-    survivor_directories: Sequence[Path] = (),
+    survivor_directories: Sequence[Path],
+    withdrawn_fingerprints: Collection[str],
 ) -> tuple[Cluster, list[str]]:
     """Return the cluster in `directory`, and notes for the operator.
 
@@ -84,7 +85,9 @@ def write_restored_bundles(
         bundles.copy_bundle_secrets(cluster)
     for bundle in old_bundles:
         notes += _describe_dropped_options(bundle, cluster)
-    notes += keep_own_certificates(cluster, old_cluster, old_nodes, groups, survivor_directories)
+    notes += keep_own_certificates(
+        cluster, old_cluster, old_nodes, groups, survivor_directories, withdrawn_fingerprints
+    )
     return cluster, notes + _describe_dropped_urls(old_cluster, cluster)
 
 

@@ -3,7 +3,8 @@
 import contextlib
 import itertools
 import time
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,14 +14,18 @@ from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.bundles import get_hosts
 from protoblend.admin.provisioning.handshakes import verify_handshake
+from protoblend.admin.provisioning.installation import TRUSTED_CERTIFICATES_FILE
 from protoblend.admin.provisioning.key_files import locate_key_files
 from protoblend.admin.provisioning.replacements import (
     compute_fingerprint,
+    list_fingerprints,
     read_replacements,
     record_installation,
 )
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
+from protoblend.config.generations import list_dns_names
 from protoblend.config.node import NodeBundle, NodeFiles
+from protoblend.protocol.certificates import parse_withdrawal_names
 from protoblend.runtime.files import write_file
 
 
@@ -35,6 +40,7 @@ def keep_own_certificates(
     old_nodes: Sequence[Sequence[NodeBundle]],
     all_copies: Sequence[Sequence[NodeBundle]],
     survivor_directories: Sequence[Path],
+    withdrawn_fingerprints: Collection[str],
 ) -> list[str]:
     """Return notes for the operator. `old_nodes` has each node's bundles, the most current first.
 
@@ -53,8 +59,13 @@ def keep_own_certificates(
             # Only a node at another address has replaced it.
             pair = replacement if _trust_issuer(cluster, replacement, group) else served
         pairs[copies[0].config.node] = pair
-    own_pairs = {node: pair for node, pair in pairs.items() if pair}
-    missing_names = []
+    own_pairs, notes = {}, []
+    for node, pair in pairs.items():
+        if pair and list_fingerprints(_load_certificate(pair)).isdisjoint(withdrawn_fingerprints):
+            own_pairs[node] = pair
+        elif pair:
+            notes.append(f"The certificate of the old {node.name} is withdrawn, and was not kept.")
+    missing_names, kept_names = [], defaultdict[x509.Certificate, list[str]](list)
     for node in cluster.nodes:
         host = get_hosts(node)[-1]
         candidates = [own_pairs[node]] if node in own_pairs else []
@@ -70,13 +81,42 @@ def keep_own_certificates(
         for name, path in zip(names, candidates[0], strict=True):
             write_file(cluster.directory / node.name / name, path.read_bytes())
         record_installation(cluster.directory / node.name)
+        kept_names[_load_certificate(candidates[0])].append(node.name)
+    notes += itertools.starmap(_describe_kept_certificate, kept_names.items())
     has_own_ca = cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate
     if not missing_names or not (own_pairs or has_own_ca):
-        return []
+        return notes
     return [
+        *notes,
         f"No certificate of your own CA was found for {', '.join(missing_names)}. If sites trust "
-        "only that CA, run `protoblend certificates install`."
+        "only that CA, run `protoblend certificates install`.",
     ]
+
+
+def read_withdrawn_fingerprints(directories: Iterable[Path]) -> set[str]:
+    """Return those that the CA files of the cluster `directories` list."""
+    fingerprints = set[str]()
+    names = DEFAULT_FILES.ca_certificate, TRUSTED_CERTIFICATES_FILE
+    for directory, name in itertools.product(directories, names):
+        with contextlib.suppress(AdminError, OSError):
+            for certificate in certificates.load_certificates(directory / name):
+                fingerprints.update(parse_withdrawal_names(list_dns_names(certificate)))
+    return fingerprints
+
+
+def _describe_kept_certificate(certificate: x509.Certificate, node_names: list[str]) -> str:
+    """A replacement that is later than every source leaves no trace in them."""
+    return (
+        f"Kept for {', '.join(node_names)}: your own CA's certificate with the serial number "
+        f"{certificate.serial_number:X}, valid from {certificate.not_valid_before_utc:%Y-%m-%d}. "
+        "Check that you have not replaced or withdrawn it since the backup, on a node or from "
+        "another cluster directory. If you have, run `protoblend certificates install "
+        "--files-only` with the current one before you start the nodes."
+    )
+
+
+def _load_certificate(pair: _Pair) -> x509.Certificate:
+    return certificates.load_certificates(pair.certificate_path)[0]
 
 
 def _find_own_pair(
@@ -155,7 +195,7 @@ def _list_replaced_fingerprints(
 def _load_intact_certificate(pair: _Pair) -> x509.Certificate | None:
     # A survivor's disk may be damaged.
     with contextlib.suppress(AdminError, OSError):
-        certificate = certificates.load_certificates(pair.certificate_path)[0]
+        certificate = _load_certificate(pair)
         if certificate.public_key() == certificates.load_key(pair.key_path).public_key():
             return certificate
     return None

@@ -1,5 +1,6 @@
 """The certificates and node options of a restore from an incomplete or outdated directory."""
 
+import dataclasses
 import shutil
 from datetime import timedelta
 
@@ -12,9 +13,11 @@ from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.nodes import change_public_url
 from protoblend.admin.provisioning.renewal import issue_balancer_certificate
+from protoblend.admin.provisioning.replacements import read_served_fingerprints
 from protoblend.config.cluster import load_cluster
 from protoblend.config.generations import get_cutoff_time
 from protoblend.config.node import ConfigError, NodeFiles, load_node_bundle
+from protoblend.control.state.commands import RecordKeys
 from tests.cluster.test_refused_keys import set_node_options
 from tests.support.certificates import install_files
 from tests.support.cluster import create_own_certificate
@@ -246,3 +249,37 @@ def test_a_moved_cluster_keeps_an_own_certificate(prod, tmp_path, host, expected
     served = (cluster.directory / "node1" / name for name in ("server.pem", "server.key"))
     verify_handshake("a.blend.example", *served, tmp_path / expected / "ca.pem")
     assert (tmp_path / expected / "ca.pem").read_bytes() in cluster.ca_path.read_bytes()
+
+
+def withdraw_served_certificate(prod, directory):
+    """List node1's certificate in the `trusted.pem` of `directory`, as a rotation does."""
+    authority = certificates.load_authority(prod.directory).prepare_cutoff()
+    authority = dataclasses.replace(authority, cutoff_time=authority.start_time)
+    fingerprints = read_served_fingerprints(prod.directory / "node1")
+    certificates.publish_cutoff_time(authority, [directory / "trusted.pem"], fingerprints)
+
+
+@pytest.mark.parametrize("source", ["trusted.pem", "commit log"])
+def test_a_withdrawn_certificate_does_not_return(prod, tmp_path, source):
+    certificate = install_own_certificate(prod, tmp_path / "own")
+    directory = create_operator_directory(prod, tmp_path / "operator")
+    if source == "trusted.pem":
+        withdraw_served_certificate(prod, directory)
+    else:
+        fingerprints = sorted(read_served_fingerprints(prod.directory / "node1"))
+        prod.state.apply(RecordKeys(withdrawn_fingerprints=fingerprints))
+    notes = restore_cluster(prod, tmp_path / "new", cluster_directory=directory).notes
+    assert (tmp_path / "new/node1/server.pem").read_bytes() != certificate
+    assert "The certificate of the old node1 is withdrawn, and was not kept." in notes
+    assert "own CA was found for node1." in notes[-1]
+
+
+def test_a_withdrawal_that_no_source_has_is_left_to_the_operator_to_check(prod, tmp_path):
+    install_own_certificate(prod, tmp_path / "own")
+    [certificate, *_] = certificates.load_certificates(prod.directory / "node1/server.pem")
+    withdraw_served_certificate(prod, create_operator_directory(prod, tmp_path / "elsewhere"))
+    note = restore_cluster(prod, tmp_path / "new").notes[-1]
+    assert note.startswith("Kept for node1: your own CA's certificate")
+    assert f"serial number {certificate.serial_number:X}," in note
+    assert "Check that you have not replaced or withdrawn it since the backup" in note
+    assert "`protoblend certificates install --files-only`" in note
