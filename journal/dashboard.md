@@ -75,6 +75,11 @@ With those limits fixed, on a fresh seed and 1,000 sites a fleet:
 Labelling errors are mostly missed. A lower limit would find more, but 1% of false alarms is 1,000
 rows at 100,000 sites, and nobody reads such a list.
 
+The healthy sites of `motion` differ more, and the fixed limit listed 1% to 8% of them. The limit is now the fifth power of the median's
+ratio to the lower quartile, within 2.5 and 10. Faulty sites have large residuals, so they barely move that quartile. The upper one did as
+well, but a quarter of faulty sites would raise it. The fourth power left 4 false alarms of 580 on `motion`, and the fifth 1. On another
+seed and all three generators, false alarms fell from 13 to 1 of 1,740, and listed labelling errors from 6 to 5 of 30.
+
 ## Latency by round
 
 Prometheus buckets at 0.5, 1 and 2 s cannot show whether a p99 is 0.6 or 1.0 s, and the quantiles of

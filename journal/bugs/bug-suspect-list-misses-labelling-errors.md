@@ -1,6 +1,6 @@
 # The suspect list misses most labelling errors
 
-**Found by** the measurements in [dashboard](../dashboard.md). It is still open.
+**Found by** the measurements in [dashboard](../dashboard.md). It remains as a limit.
 
 **Cause.** A blend is shifted to its site's mean, which hides the offset that shifted labels cause. On a
 straight curve, they equal a healthy site's offset. Wrong rare classes have few samples.
@@ -21,6 +21,9 @@ for all three generators with `faulty`, `uneven`, `mixed_samples` and `deploymen
 
 No measure finds over a third of the errors. All together find half, and list 5.4% of the healthy sites. On
 `motion`, no measure of a site and its blend finds more than 3 of 25 of either kind. So none was added.
-48 of the present 53 false alarms are on `motion` too, which is 2.3% of its healthy sites.
+48 of those 53 false alarms were on `motion` too. A limit that follows the fleet's spread has since removed them.
 
-**Test.** `test_site_whose_labels_are_all_too_high_is_suspect` is expected to fail.
+**Limit.** On a straight curve, a site whose labels are 2 too high and a healthy site with the offset of -2 people send the same upload.
+A check lists both or neither, and every room has an offset.
+
+**Test.** `test_shifted_labels_give_the_upload_of_a_healthy_site_with_an_offset`.

@@ -16,10 +16,13 @@ from protoblend.protocol.uploads import Upload
 _MAX_MAGNITUDE_RATIO = 10.0
 _MIN_SPREAD_RATIO = 0.02
 _MAX_RESIDUAL_RATIO = 2.5
+# Where healthy sites differ widely, the limit is this power of the median's ratio to the lower
+# quartile: 3.4 standard deviations of a log-normal distribution. It is at most the second value.
+_QUARTILE_EXPONENT, _SURE_RESIDUAL_RATIO = 5, 10.0
 # Above this many samples, a prototype's error is no longer mostly sampling noise.
 _MAX_SAMPLE_WEIGHT = 10
-# The median of fewer sites is too noisy to serve as a reference.
-_MIN_SITE_COUNT = 5
+# A median or a quartile of fewer sites is too noisy to serve as a reference.
+_MIN_SITE_COUNT, _MIN_QUARTILE_SITE_COUNT = 5, 20
 
 
 class SiteMeasures(NamedTuple):
@@ -58,11 +61,17 @@ class SuspectSites:
 
     def __init__(self, measures: NDArray[np.float32], spaces: NDArray[np.intp]) -> None:
         self._measures, self._spaces = measures[:, 1:], spaces
-        self._medians = np.stack([_compute_medians(item, spaces) for item in self._measures.T], 1)
+        self._medians = np.stack([_compute_quantiles(item, spaces) for item in self._measures.T], 1)
         magnitudes, spreads, residuals = (self._measures / self._medians.take(spaces, axis=0)).T
         is_extreme = _is_extreme_magnitude(magnitudes) | (spreads < _MIN_SPREAD_RATIO)
         ranks = np.where(is_extreme, np.inf, residuals)
-        rows = np.flatnonzero(ranks > _MAX_RESIDUAL_RATIO)
+        quartiles = _compute_quantiles(
+            self._measures[:, -1], spaces, 0.25, _MIN_QUARTILE_SITE_COUNT
+        )
+        limits = np.fmax(
+            (self._medians[:, -1] / quartiles) ** _QUARTILE_EXPONENT, _MAX_RESIDUAL_RATIO
+        )
+        rows = np.flatnonzero(ranks > limits[spaces].clip(max=_SURE_RESIDUAL_RATIO))
         # The most deviant first.
         self.rows = rows[np.argsort(-ranks[rows], kind="stable")]
 
@@ -86,13 +95,18 @@ def _compute_deviation(rows: np.ndarray, weights: np.ndarray) -> float:
     return math.sqrt(total / ((len(rows) - 1) * rows.shape[1]))
 
 
-def _compute_medians(values: NDArray[np.float32], spaces: NDArray[np.intp]) -> NDArray[np.float64]:
-    """Return each space's median, or NaN if it is 0 or of too few sites."""
+def _compute_quantiles(
+    values: NDArray[np.float32],
+    spaces: NDArray[np.intp],
+    fraction: float = 0.5,
+    min_count: int = _MIN_SITE_COUNT,
+) -> NDArray[np.float64]:
+    """Return each space's quantile, or NaN if it is 0 or of fewer than `min_count` sites."""
     rows = np.flatnonzero(~np.isnan(values))
     known_values = values[rows[np.argsort(spaces[rows], kind="stable")]].astype(np.float64)
     counts = np.bincount(spaces[rows], minlength=spaces.max(initial=0) + 1)
-    medians, stops = np.full(len(counts), np.nan), np.cumsum(counts)
-    for space in np.flatnonzero(counts >= _MIN_SITE_COUNT):
+    quantiles, stops = np.full(len(counts), np.nan), np.cumsum(counts)
+    for space in np.flatnonzero(counts >= min_count):
         space_values = known_values[stops[space] - counts[space] : stops[space]]
-        medians[space] = np.median(space_values) or np.nan
-    return medians
+        quantiles[space] = np.quantile(space_values, fraction) or np.nan
+    return quantiles
