@@ -18,11 +18,13 @@ The file system's own journal is not included.
 | 600 s | 12.8 | 15.5 | 20.5 | 34.3 | 21.6 |
 | 30 s | 21.4 | 23.7 | 27.1 | 39.2 | 29.9 |
 
-**Open.** Up to 30 s of rows are still lost, which is at most two at 256 features. A sync before each
+**Limit.** Up to 30 s of rows are still lost, which is at most two at 256 features. A sync before each
 count would make counting wait for the disk. With few features it would also rewrite a page every
-second: 354 MB a day by calculation, against a target of 30.
+second: 354 MB a day by calculation, against a target of 30. No design avoids that trade-off: a row survives only if a page was written
+after it, so a loss of at most `T` seconds takes 354 / `T` MB a day in pages of 4 KiB. No call promises that an unlabelled row is saved.
 
 **Tests.** In `tests/unit/site/test_interruptions.py`, `test_running_site_syncs_its_rows` keeps only
-synced content, and `test_rows_from_before_a_power_loss_take_labels` is expected to fail.
+synced content, and `test_rows_are_synced_every_30_seconds_while_they_arrive` and
+`test_power_loss_keeps_the_rows_before_the_last_sync` assert the bound.
 `test_nothing_confirmed_depends_on_the_periodic_sync` turns that sync off, and keeps only synced files and
 directory entries after a sample, a label, an import and an upload. It found no loss.

@@ -10,7 +10,7 @@ SIGHUP had no handler.
 interrupt that, so a stalled disk now needs SIGKILL. An ignored SIGHUP stays ignored. At the end of its
 input the agent still waits for its reader without a limit, as `| less` requires.
 
-**Open.** A timeout for the save would lose the state on a disk that is only slow, so there is none.
+**Limit.** At any timeout, a disk that has stalled for good and one that finishes a second later have shown the agent the same. An exit
+loses the state on the second, so the save has no timeout. After 5 s the agent logs why it waits, and its supervisor's SIGKILL decides.
 
-**Test.** `tests/unit/site/agent/test_signals.py`, in which `test_sigterm_ends_the_agent_on_a_stalled_disk` is
-expected to fail.
+**Test.** `tests/unit/site/agent/test_signals.py`.

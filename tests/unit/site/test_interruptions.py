@@ -5,8 +5,10 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 from pathlib import Path
-from unittest.mock import AsyncMock
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
 
 import numpy as np
 import pytest
@@ -14,12 +16,13 @@ import pytest
 from protoblend import Site, create_encoder
 from protoblend.protocol.errors import ProblemError
 from protoblend.site.labels import create_periods
+from protoblend.site.state import maintenance
 from protoblend.site.state.remote_calls import submit_labels
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN
 from tests.support.onnx_models import build_model
-from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.promises import check_promise
 
 START_TIME = 1_800_000_000
 LABELS = np.repeat([0, 3, 6], 10)
@@ -188,24 +191,42 @@ async def test_running_site_syncs_its_rows(create_site, tmp_path, monkeypatch, i
     assert site.add_labels(TIMES[:1], [3]).changed_sample_count == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="power_loss_drops_recent_rows: recorded rows are synced at most every 30 s",
-)
-@pytest.mark.usefixtures("disable_periodic_sync")
-async def test_rows_from_before_a_power_loss_take_labels(cluster, create_site, tmp_path):
-    with create_site(encoder=ENCODER, state_directory=tmp_path / "closed") as site:
-        site.add_unlabelled_rows(create_amplitudes(has_zero=False), TIMES)
-        shutil.copytree(tmp_path / "closed", tmp_path / "interrupted")
-    sample_counts = {}
-    for name in ("closed", "interrupted"):
-        site = create_site(encoder=ENCODER, state_directory=tmp_path / name)
-        label_rows(site)
-        sample_counts[name] = await count_published_samples(cluster, site)
-    assert sample_counts["closed"] == 27
-    with check_promise():
-        assert sample_counts["interrupted"] == 27
+async def test_rows_are_synced_every_30_seconds_while_they_arrive(monkeypatch):
+    """A power loss costs only the rows since. Each sync rewrites a page of flash."""
+    seconds, sync_times = 0.0, []
+
+    async def advance_clock(delay_seconds):
+        nonlocal seconds
+        # The concurrent sync starts first.
+        await asyncio.to_thread(is_synced.wait)
+        is_synced.clear()
+        if (seconds := seconds + delay_seconds) > 100:
+            raise asyncio.CancelledError
+
+    def record_sync():
+        sync_times.append(seconds)
+        is_synced.set()
+
+    is_synced, store = threading.Event(), MagicMock()
+    store.row_history.sync_rows = record_sync
+    fake = SimpleNamespace(gather=asyncio.gather, to_thread=asyncio.to_thread, sleep=advance_clock)
+    monkeypatch.setattr(maintenance, "asyncio", fake)
+    with pytest.raises(asyncio.CancelledError):
+        await maintenance._write_rows(MagicMock(), store)
+    assert sync_times == [0, 30, 60, 90]
+
+
+async def test_power_loss_keeps_the_rows_before_the_last_sync(
+    create_site, tmp_path, copy_synced_files, disable_periodic_sync
+):
+    rows = create_amplitudes(has_zero=False)
+    with create_site(encoder=ENCODER, state_directory=tmp_path / "running") as site:
+        site.add_unlabelled_rows(rows[:18], TIMES[:18])
+        site._store.row_history.sync_rows()
+        site.add_unlabelled_rows(rows[18:], TIMES[18:])
+        copy_synced_files(site.state_directory, tmp_path / "interrupted")
+    site = create_site(encoder=ENCODER, state_directory=tmp_path / "interrupted")
+    assert site.add_labels(TIMES[:1], [1], TIMES[-1:] + 1).matched_row_count == 18
 
 
 @pytest.mark.parametrize("has_header", [False, True])

@@ -29,6 +29,9 @@ SYNC_TIMEOUT_SECONDS = 5.0
 SAVE_RETRY_SECONDS = 1.0
 # A signal that arrives just before a wait, or at another thread, is handled only after that wait.
 _SIGNAL_CHECK_SECONDS = 1.0
+# Below the 10 s after which `docker stop` sends SIGKILL.
+_SLOW_SAVE_SECONDS = 5.0
+_SLOW_SAVE_MESSAGE = "still saving the state before the exit; SIGKILL would lose the recent rows"
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -140,9 +143,12 @@ def handle_sigterm(site: Site | None = None, output: CountWriter | None = None) 
             threading.Thread(target=terminate_process).start()
 
     def terminate_process() -> None:
+        notice = threading.Timer(_SLOW_SAVE_SECONDS, _logger.warning, [_SLOW_SAVE_MESSAGE])
+        notice.start()
         try:
             if site:
                 site.save_checkpoint()
+            notice.cancel()
             if output:
                 output.flush_lines()
         finally:
