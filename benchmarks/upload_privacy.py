@@ -3,13 +3,14 @@
 Each figure is the root mean square error in standard deviations. The class's mean has the error 1,
 and the mean of a sample's block 0.82. The observer knows which samples each upload has, the
 encoder and the correlations. It weighs uploads equally or by age, whichever is better.
-`nan` marks a replay that the site does not publish. The script also runs on version 0.3.1.
+`nan` marks a replay that the site does not publish. That table also runs on version 0.3.1.
 """
 
 import argparse
 import itertools
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
 from numpy.typing import NDArray
@@ -128,11 +129,52 @@ def measure_error(history: History, signal_name: str, seeds: Sequence[int]) -> f
     return float(np.sqrt(np.mean(errors, axis=0).min()))
 
 
+def measure_identification(
+    values: Sequence[float], feature_count: int, upload_count: int, trial_count: int
+) -> tuple[float, float]:
+    """Return how often uploads of one block from new states identify it, and its exact mean does.
+
+    The observer tries every block of rows of `values`, and knows the mean and variance of its
+    uploads. The prototype's noise has no effect on that mean.
+    """
+
+    def build_prototype(block: Floats) -> Floats:
+        model = SiteModel(create_encoder(feature_count), noise_secret=random.bytes(16))
+        model.add_samples(block, [1] * 3)
+        return model.build_upload().get_prototypes()[0].astype(np.float64)
+
+    random = np.random.default_rng(0)
+    rows = itertools.product(values, repeat=feature_count)
+    blocks = np.array([*itertools.combinations(rows, 3)], np.float64)
+    moments = []
+    for draw in 0.0, 1.0:
+        with mock.patch("protoblend.site.samples.masking._draw_normal_noise", return_value=draw):
+            moments.append(np.array([build_prototype(block) for block in blocks]))
+    means, scales = moments[0], np.abs(moments[1] - moments[0]) + 1e-9
+    sums = (blocks.sum(axis=1) / np.ptp(values)).round(4)
+    rates = []
+    for index in random.choice(len(blocks), trial_count):
+        uploads = np.array([build_prototype(blocks[index]) for _ in range(upload_count)])
+        squares = np.square(uploads.mean(axis=0) - means) + uploads.var(axis=0)
+        costs = (squares / scales**2 / 2 + np.log(scales)).sum(axis=1)
+        is_best, has_sum = costs < costs.min() + 1e-4, (sums == sums[index]).all(axis=1)
+        rates.append([is_best[index] / is_best.sum(), 1 / has_sum.sum()])
+    rate, exact_rate = np.mean(rates, axis=0)
+    return float(rate), float(exact_rate)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, default=8)
     parser.add_argument("--histories", nargs="+", choices=HISTORIES, default=HISTORIES)
+    parser.add_argument("--guess", action="store_true", help="try every block of few values")
     options = parser.parse_args()
+    if options.guess:
+        for value_count, feature_count in (2, 4), (3, 3), (4, 2), (6, 2):
+            values = range(1, 1 + value_count)
+            rate, exact_rate = measure_identification(values, feature_count, 40, 60)
+            print(f"{feature_count} of {value_count} values: {rate:.0%}, exact {exact_rate:.0%}")
+        return
     seeds = range(options.seeds)
     print(f"| | {' | '.join(SIGNALS)} |\n{'|---' * (len(SIGNALS) + 1)}|")
     for name in options.histories:

@@ -9,6 +9,8 @@ guessing it must not. To leave a frequent row unbiased it must change with each 
 
 ## Design
 
+The [second step](#second-step) changed the weights, and added three parts.
+
 Each job has its own term, and every input gets all of them. No seed has a key or a time.
 
 | Term | Seed | Why it holds |
@@ -82,7 +84,7 @@ and 8 to 64 features. With 3 samples in a class, most copies pass either test. T
 
 ## Other options
 
-Only the first was built. The terms were not measured one at a time.
+Only the first was built at first, and the last in the second step. The terms were not measured one at a time.
 
 | Option | Why not |
 |---|---|
@@ -92,31 +94,77 @@ Only the first was built. The terms were not measured one at a time.
 | New weights in each upload | Several weightings of one block split it, and so would give up the guarantee for corrections and resets |
 | Noise in a custom encoder's input, as the difference of the outputs for `x + n` and `x - n` | It would keep the error of a wide embedding near 0.5 in any number of blocks. It triples the encoding, and feeds the encoder values outside its domain |
 
+## Second step
+
+Four expected failures remained, with arguments that no design could pass them. Three of these arguments were wrong, and one of the cases
+was worse than in 0.3.1. Each change below addresses one case. They were measured together.
+
+**Guessable rows.** Whatever survives a deletion is a known function of the rows, so 40 deletions identified nearly every small block.
+But that function need not depend on more than the exact mean does. A block of few possible values now gets the noise of other rows that
+follow from its rounded sum and the power of two of each range. `python -m benchmarks.upload_privacy --guess` takes the likeliest block after
+40 deletions, in 60 trials. The second and last columns call its function with other values:
+
+| Features, values | 4, 2 | 2, 3 (in steps of 1/255) | 2, 4 | 2, 6 | 1, 16 |
+|---|---|---|---|---|---|
+| Exact mean | 34% | 33% | 15% | 3% | 7% |
+| Before | 97% | 98% | 90% | 54% | |
+| Now | 34% | 33% | 15% | 4% | 10% |
+
+With up to four values, the uploads of all blocks with one mean have the same distribution. A first
+version stopped there, and left 31% for six values. The price is that such a row's noise differs between blocks: the error of 3 integers in 35
+blocks fell from 0.62 to 0.44.
+
+**Other roundings.** We had argued that rounding must bias a prototype. That holds for each row, but rounding the class's sum costs only a
+step divided by the number of samples. Rows with other last digits nearly always give the same rounded sum, and no average undoes it.
+The error after 100 deletions rose from 0.20 to 0.37.
+
+**A common factor.** We had argued that no noise within a block's plane is the same in all blocks of a row. But each plane contains the common factor.
+The row that loses weight is now the one that lies furthest against the sum of the rows' noise, so a row pushes the factor to one side in most of its
+blocks. The error in 35 blocks rose from 0.19 to 0.36, which passes the test's 0.35 narrowly. That choice prefers outlying rows, so its
+probability, the exterior angle, is subtracted. A frequent row of zeros pushed all blocks to one side, and raised the bias from 0.12 to 0.17.
+Random weights for blocks with repeats left 0.16. A row of zeros now has no direction.
+
+**A wide embedding.** Half of a row's noise is now the encoder's response to a sixteenth of the noise in its input, scaled to the
+embeddings' spread. So an encoder with steps cannot enlarge it, and no feature changes its sign. The error rose from 0.20 to 0.52.
+
+| | 64 floats | 32 integers | 3 integers | Common factor | The same, integers | 8 floats in 512 |
+|---|---|---|---|---|---|---|
+| 4 deletions | 1.07 | 0.91 | 1.29 | 0.51 | 0.71 | 0.73 |
+| 100 deletions | 1.07 | 0.83 | 1.17 | 0.51 | 0.69 | 0.73 |
+| 35 deletions, 7 rows | 0.62 | 0.61 | 0.44 | 0.36 | 0.39 | 0.52 |
+| 100 deletions, rerounded | 0.38 | 0.37 | 0.40 | 0.15 | 0.22 | 0.18 |
+| 100 resets, rerounded | 0.62 | 0.60 | 0.58 | 0.16 | 0.28 | 0.22 |
+| 100 replays | – | 1.12 | 1.17 | – | 0.72 | – |
+| 100 replays in runs | – | 0.78 | 1.06 | – | 0.76 | – |
+| 100 replays, held row | – | 1.67 | 1.42 | – | 0.69 | – |
+| 100 replays, rerounded | 0.84 | 0.98 | 1.08 | 0.22 | 0.46 | 0.48 |
+
+The common factor of 4 deletions fell from 0.63 to 0.51. Each such figure rests on 32 values.
+
+| MAE of `peer` | Wi-CaL without labels | With 30 | `few_samples`: `motion` | `latent` | `multipath` |
+|---|---|---|---|---|---|
+| Before | 1.803 | 1.130 | 2.223 | 0.655 | 0.795 |
+| Now | 1.804 | 1.129 | 2.234 | 0.656 | 0.795 |
+
+Those are 120 site-days and 100 sites each, of `benchmarks.accuracy.sharing`. The noise of 3 samples of 8 floats rose from 0.41 to 0.49
+standard deviations, and that of 12 from 0.21 to 0.23. With 600 samples it fell from 0.16 to 0.07 for 4 binary features, and from 0.12 to 0.05 for 30% rows of
+zeros. The prototypes of 2,048 samples of 256 features take about 28 ms, against 18 ms. The accuracy with a custom encoder was not measured.
+
 ## What remains
 
-Only the last case has a proof. The first three arguments leave gaps: a continuous function need not be invertible, and they
-assume unbiased noise that a site chooses from one block. So each keeps an expected failure, and so does the wide embedding, for
-which the table above has a fix.
-
-**Other values after deletions.** A new state sees three rows and nothing else. If their prototype is unbiased, its average over
-fresh noise tends to their mean, and four such means give four rows. Noise that follows from the rows is not fresh, but it must then be
-equal for rows that differ by a rounding. Three rows have no scale by which a site could tell a rounding from a real difference, other than
-their own spread. So it must be a continuous or piecewise constant function of them, and without a secret the observer knows that function.
-A continuous one can be inverted, and a piecewise constant one is the biased grid above.
-
-**Guessable rows after deletions.** Whatever survives a deletion is a known function of the rows. Unlimited deletions show
-that function's value, and an observer compares it with that of every possible block. Only equal values for several
-blocks can hide one, and four overlapping blocks resolve equal means. An independent test found 12 of 12 blocks of 4 binary
-features after 40 deletions each. The exact mean of 0.3.1 identifies 31% of them.
-
-**Correlated features in many blocks.** Let the rows lie in `r` of `D` dimensions, which the observer knows. Three rows show the site only
-their plane. Of noise outside that plane, the observer's projection keeps the share `r / D` on average. Noise within it moves the
-prototype within the plane. The planes of the blocks that share a sample meet only in that sample, so no such noise is
-the same in all of them. Each further block is a new equation, and the error falls to `sqrt(r / D)` of the row's noise.
+**The rough spread of a block.** Take two blocks with one mean, and the spreads 10 and 1,000. If their uploads have the same distribution, the noise swamps the
+first or leaves the second exposed. Otherwise enough deletions tell them apart, which their exact mean does not. So any useful noise shows something
+that 0.3.1 did not. Here a range from `2^j` steps on has sums in steps of `2^j`, from `j = 2`. A feature therefore has about
+`1 + 1/4 + 1/8 + ... = 1.5` times as many outcomes as its exact mean, after any number of deletions. A test counts them for 16 values.
 
 **The step of a constant feature.** Three rows whose feature is 0 have the same bytes whether its other values are 0.01 or 100. Noise
 that hides the second swamps the first.
 
-`test_upload_privacy.py` asserts the errors that remain in the first and third case, and the step that is used in the last.
+Two cases have no proof, and keep an expected failure in `test_upload_privacy.py`:
 
-A removed column changes the digests, so a block then gets other weights and noise once. That was not measured.
+- **Few values with another step.** The values 0.371, 0.742 and 1.113 are identified in 75% of the trials, against 36%. Three values
+  seldom show their step.
+- **A common factor with other roundings.** Each feature's sum is rounded alone, so these errors average out, to 0.15.
+
+Not measured: several common factors, of which a block's plane holds only two; other roundings in many different blocks; guessable blocks with repeated
+rows; and a removed column, which changes the digests, so that a block gets other weights and noise once.

@@ -100,4 +100,4 @@ def uploads():
 @pytest.fixture
 def disable_noise(monkeypatch):
     """Noise would hide from a test that two blocks overlap."""
-    monkeypatch.setattr("protoblend.site.samples.prototypes.sum_noise", lambda *_: 0.0)
+    monkeypatch.setattr("protoblend.site.samples.prototypes.mask_sum", lambda total, *_: total)

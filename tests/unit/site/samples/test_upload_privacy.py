@@ -1,11 +1,13 @@
 """No series of uploads reveals a sample, or more than one unlabelled mean a day."""
 
 import itertools
+from collections import defaultdict
 
 import numpy as np
 import pytest
 
-from benchmarks.upload_privacy import HISTORIES, History, measure_error
+from benchmarks.upload_privacy import HISTORIES, History, measure_error, measure_identification
+from benchmarks.upload_privacy import ProjectionEncoder as LinearEncoder
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model.shared_mean import DAY_SECONDS
 from protoblend.site.samples import store as samples
@@ -167,20 +169,13 @@ def test_noise_that_cannot_be_repeated_averages_out_no_faster_than_documented(
 @pytest.mark.parametrize(
     ("history_name", "signal_name"),
     [
+        ("100 deletions, rerounded", "64 floats"),
+        ("35 deletions, 7 rows", "common factor"),
+        ("35 deletions, 7 rows", "8 floats in 512"),
         pytest.param(
             "100 deletions, rerounded",
-            "64 floats",
-            marks=expect_leak("rerounded_rows_after_deletions: each rounding has other noise"),
-        ),
-        pytest.param(
-            "35 deletions, 7 rows",
             "common factor",
-            marks=expect_leak("common_factor_in_many_blocks: each block has other weights"),
-        ),
-        pytest.param(
-            "35 deletions, 7 rows",
-            "8 floats in 512",
-            marks=expect_leak("wide_embedding_in_many_blocks: the encoder's input has no noise"),
+            marks=expect_leak("common_factor_after_reroundings: each feature is rounded alone"),
         ),
     ],
 )
@@ -191,7 +186,6 @@ def test_many_deletions_reveal_no_sample(history_name, signal_name):
         assert error > 0.35
 
 
-@expect_leak("guessable_rows_after_deletions: only the noise with a secret averages out")
 def test_many_deletions_do_not_single_out_a_block_of_guessable_rows(monkeypatch):
     def build_prototype(block):
         model = SiteModel(create_encoder(4))
@@ -204,9 +198,85 @@ def test_many_deletions_do_not_single_out_a_block_of_guessable_rows(monkeypatch)
     monkeypatch.setattr("protoblend.site.samples.masking._PROTOTYPE_VARIANCE", 0.0)
     candidates = np.array([build_prototype(block) for block in blocks])
     guesses = np.square(means[:, None] - candidates).sum(axis=2).argmin(axis=1)
+    # The exact mean identifies 31% of these blocks.
+    assert np.mean(guesses == indices) < 0.6
+
+
+@pytest.mark.parametrize(
+    ("values", "encoder"),
+    [
+        ([0, 1], create_encoder(3)),
+        ([0.37, 1000.1], create_encoder(3)),
+        ([1, 2, 3], create_encoder(2)),
+        ([5, 6, 7, 8], create_encoder(2)),
+        ([1 / 255, 2 / 255, 3 / 255], create_encoder(2)),
+        ([1, 2, 3], LinearEncoder(np.random.default_rng(0).normal(size=(2, 16)))),
+    ],
+)
+def test_guessable_blocks_with_one_mean_differ_only_by_secret_noise(monkeypatch, values, encoder):
+    # With a custom encoder, the scale of that noise also follows the exact embeddings.
+    draw = float(not isinstance(encoder, LinearEncoder))
+    monkeypatch.setattr("protoblend.site.samples.masking._draw_normal_noise", lambda *_: draw)
+    rows, prototypes = itertools.product(values, repeat=encoder.feature_count), {}
+    for block in itertools.combinations(rows, 3):
+        model = SiteModel(encoder)
+        model.add_samples(block, [1] * 3)
+        prototype = model.build_upload().get_prototypes()[0]
+        expected = prototypes.setdefault(tuple(np.sum(block, axis=0).round(4)), prototype)
+        assert prototype == pytest.approx(expected, rel=1e-5, abs=1e-6)
+
+
+def test_rough_spread_tells_at_most_half_as_many_more_blocks_apart_as_the_mean(monkeypatch):
+    monkeypatch.setattr("protoblend.site.samples.masking._PROTOTYPE_VARIANCE", 0.0)
+    prototypes, sums = set(), set()
+    for block in itertools.combinations(range(1, 17), 3):
+        model = SiteModel(create_encoder(1))
+        model.add_samples(np.reshape(block, (3, 1)), [1] * 3)
+        prototypes.add(model.build_upload().prototypes)
+        sums.add(sum(block))
+    assert len(prototypes) <= 1.5 * len(sums)
+
+
+@expect_leak("guessable_rows_with_other_steps: only integers and some fractions are recognized")
+def test_many_deletions_do_not_single_out_a_block_of_scaled_integers():
+    rate, exact_rate = measure_identification([0.371, 0.742, 1.113], 2, 10, 20)
     with check_promise():
-        # The exact mean identifies 31% of these blocks.
-        assert np.mean(guesses == indices) < 0.6
+        assert rate < 1.5 * exact_rate
+
+
+def test_blocks_with_one_mean_have_noise_in_proportion_to_their_spread():
+    """So many uploads tell them apart, which their exact mean does not."""
+    for spread in 10, 1000:
+        rows = 5000 + spread * np.random.default_rng(0).normal(size=(3, 256))
+        model = create_seeded_model(256)
+        model.add_samples(rows + 5000 - rows.mean(axis=0), [1] * 3)
+        assert 0.3 < np.std(model.build_upload().get_prototypes() - 5000) / spread < 0.6
+
+
+def test_weights_do_not_bias_the_mean_of_skewed_rows():
+    rows, model = np.tile([[0.0], [0.1], [1.0]], (600, 16)), SiteModel(create_encoder(16))
+    rows += np.random.default_rng(0).normal(0, 1e-3, rows.shape)
+    model.add_samples(rows, [1] * len(rows))
+    # Without the correction for exterior angles, the mean falls by 0.033.
+    assert model.build_upload().get_prototypes().mean() == pytest.approx(rows.mean(), abs=0.015)
+
+
+@pytest.mark.parametrize("refusal", ["exception", "nan"])
+def test_encoder_that_accepts_only_its_samples_still_gets_noise(refusal):
+    class LookupEncoder:
+        space, feature_count, dimension = "lookup", 2, 64
+
+        def encode(self, features):
+            keys = map(tuple, np.asarray(features).tolist())
+            return np.reshape([table[key] for key in keys], (-1, 64))
+
+    rows, embeddings = [(1, 3), (2, 1), (3, 3)], np.random.default_rng(0).normal(size=(3, 64))
+    table = defaultdict((lambda: np.full(64, np.nan)) if refusal == "nan" else None)
+    table.update(zip(rows, embeddings, strict=True))
+    model = SiteModel(LookupEncoder())
+    model.add_samples(rows, [1] * 3)
+    assert 0.2 < np.std(model.build_upload().get_prototypes() - embeddings.mean(axis=0)) < 0.6
+    assert model.build_upload() == model.build_upload()
 
 
 def test_noise_grows_with_resets_that_removed_samples():
