@@ -54,7 +54,7 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
         await self._loop.create_unix_connection(lambda: self, sock=connection)
 
     def send_message(self, message: _Sent) -> None:
-        """Messages on a closed channel are dropped."""
+        """Messages wait until the channel is connected, and are dropped once it is closed."""
         self._outbox.append(message)
         if len(self._outbox) == 1:
             self._loop.call_soon(self._flush_outbox)
@@ -81,6 +81,7 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._flush_outbox()
 
     def connection_lost(self, exc: Exception | None) -> None:
         if not self.closed.done():
@@ -126,8 +127,10 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
             raise
 
     def _flush_outbox(self) -> None:
+        if self._transport is None:
+            return
         messages, self._outbox = self._outbox, []
-        if messages and self._transport is not None and not self._transport.is_closing():
+        if messages and not self._transport.is_closing():
             try:
                 frame = msgspec.msgpack.encode(messages)
             except Exception:

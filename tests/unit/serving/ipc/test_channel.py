@@ -94,3 +94,16 @@ async def test_an_exchange_needs_no_iteration_and_keeps_the_order():
     sender.send_message(1000)
     await wait_until(lambda: len(received) > 1000, interval_seconds=0.01)
     assert received == list(range(1001))
+
+
+async def test_messages_wait_until_the_channel_is_connected():
+    """A new front end can take a request before its channel to the state process is up."""
+    received, sent = [], list(range(40))
+    sender, receiver = Channel(int, print), Channel(int, received.append)
+    for message in sent:
+        sender.send_message(message)
+    await asyncio.sleep(0)
+    for channel, end in zip((sender, receiver), socket.socketpair(), strict=True):
+        await channel.connect(end)
+    await wait_until(lambda: len(received) >= len(sent), 5, 0.01)
+    assert received == sent
