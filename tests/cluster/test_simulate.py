@@ -76,7 +76,8 @@ def test_demo_without_etcd_runs_the_embedded_node(tmp_path):
 
 def test_interrupted_demo_leaves_nothing_behind(tmp_path):
     with start_demo(tmp_path) as demo:
-        assert any("take part" in line for line in demo.stderr)
+        lines = []
+        assert any(lines.append(line) or "take part" in line for line in demo.stderr), lines
         node_pids = [int(path.read_text()) for path in tmp_path.glob("*/cluster/*/data/node.pid")]
         demo.send_signal(signal.SIGINT)
         # Site processes share these pipes, so this returns only when they have ended too.

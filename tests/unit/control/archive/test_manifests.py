@@ -8,7 +8,7 @@ from tests.support.scripted import ScriptedCluster
 
 def count_manifests():
     gc.collect()
-    return sum(isinstance(item, Manifest) for item in gc.get_objects())
+    return sum(type(item) is Manifest for item in gc.get_objects())
 
 
 async def test_expired_manifests_leave_the_memory(tmp_path):
