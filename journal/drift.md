@@ -46,6 +46,22 @@ A later run found one more cost. On `latent` with `correlated`, the runs' residu
 With them, the MAE was 1.27 with 10 labels and 0.90 with 100, far from the aim. Their gain of about 0.03 was measured in the two rooms on which their
 weights were chosen. On the only other recording, WiCount, they lost 0.01 to 0.02, and on `latent` up to 0.025. Nothing shows that a new room would gain.
 
+The removal has costs too. These are the benchmarks of [Accuracy](../docs/accuracy.md), with peers. The second column also has the two changes below the table.
+
+| Figure | With the terms | Without |
+|---|---|---|
+| MAE with 30 and 100 labels, at 1,200 rows an hour | 1.11, 0.93 | 1.11, 0.91 |
+| MAE with 10 and 100 labels, at 300 rows an hour | 1.27, 0.90 | 1.28, 0.95 |
+| MAE with 4 and 10 answers | 0.86, 0.67 | 0.88, 0.71 |
+| The same for empty rows | 0.11, 0.09 | 0.09, 0.05 |
+| `ok` rows with 100 labels, and with 4 answers | 55%, 22% | 43%, 15% |
+| Wrong `ok` rows with `30 low` labels, peers in the same and the other room | 2.1%, 3.0% | 0.5%, 1.5% |
+| The same with 10 labels and peers in the other room, and on `motion` with `correlated` | 1.7%, 0.8% | 3.4%, 2.0% |
+| Generated scenarios that harm over 5% of their sites | 2 of 48 | 4 of 48 |
+
+The terms had hidden the need for [one deleted rule](model-ablation.md), which is back. Matching rows now also [lower the floor of trust](blend-trust.md#with-answers-to-label-requests).
+The constants of the status `ok` were not searched again after the removal.
+
 ## Failures
 
 - **The line** gained on every recording, but it assumes the shape of the curve. Four tests failed in which a count is a linear function of the

@@ -71,8 +71,8 @@ periods are all among them removes nothing between them.
 
 ## Result
 
-[The final table](../docs/accuracy.md#label-requests) meets the aims for occupied rows, and misses that for empty ones. Its baseline refutes my expectation: with periods of
-five minutes, an empty one and three random occupied ones give 0.96, against 0.91 for requests. The earlier gap of 1.48 to 1.29 was for periods of two minutes. What the choice
+[The final table](../docs/accuracy.md#label-requests) meets the aims for occupied rows, and misses that for empty ones with four answers. Its baseline refutes my expectation: with periods of
+five minutes, an empty one and three random occupied ones give 0.97, against 0.91 for requests. The earlier gap of 1.48 to 1.29 was for periods of two minutes. What the choice
 adds is that nobody has to know when the room was empty or occupied, and the number of requests that are worth asking.
 
 ## Cost
