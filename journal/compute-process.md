@@ -72,14 +72,30 @@ early start's full gain was not shown at this size.
 The state process no longer imports Numba, which saves 80 MB of its resident set. After those runs, the compute process began to free
 25 MB that loading the kernel leaves behind.
 
+The two versions then ran alternately on a 32-core AMD EPYC virtual machine that ran nothing else, with `--cores-per-node 4 --sites 4000
+--interval 10 --rounds 3 --upload-window 0.98`. No site missed a round, no check failed, and the driver's lag stayed below 10 ms. Steal time is
+summed over all cores, and includes any [upload loads](storage-process.md#against-version-031) that followed.
+
+| Commit | Close to blend p99 of each round, s | Slowest receipt of each round, s | CPU for each site and round | Nodes' peak PSS, MiB | Steal time |
+|---|---|---|---|---|---|
+| a183d6f6 | 0.899, 0.775, 0.347 | 0.43, 0.50, 0.44 | 14.63 ms | 485, 485, 470 | 23 s |
+| 25f8a496 | 0.355, 0.316, 0.305 | 0.26, 1.86, 1.38 | 14.22 ms | 575, 546, 557 | 20 s |
+| a183d6f6 | 0.773, 0.970, 0.332 | 0.27, 0.47, 0.47 | 14.41 ms | 480, 487, 482 | 7 s |
+| 25f8a496 | 0.338, 0.302, 0.286 | 0.26, 1.66, 1.83 | 14.06 ms | 576, 560, 546 | 12 s |
+| a183d6f6 | 0.993, 0.880, 0.328 | 0.26, 0.66, 0.39 | 14.61 ms | 481, 506, 479 | 1 s |
+| 25f8a496 | 0.373, 0.316, 0.253 | 0.35, 1.61, 1.12 | 14.19 ms | 573, 545, 547 | 4 s |
+
+**The target of 0.3 s in no more memory was missed**: two of nine rounds met the time, and the largest node takes 18% more memory. The gain is small in a
+run's last round, which no uploads follow. In each later round, the slowest receipt took over 1 s, which version 0.3.1 never did. The cause is not known.
+
 After every node of 40,000 sites restarted, a node had its blends 6.4 s after it listened. The last site had one after 24 s, because of handshakes and backoff.
 
-**At 400,000 sites the target of 10 s was missed.** One run on an idle machine, with `--cores-per-node 4 --interval 240 --upload-window 0.995`
+**At 400,000 sites the target of 10 s was missed.** One run of d3da8e01 on an idle machine with a noisy host, with `--cores-per-node 4 --interval 240 --rounds 1 --upload-window 0.995`
 and 24 front ends on each node, gave a p50 of 12.0 s and a p99 of 19.5 s, against 19.6 s and 33.4 s for version 0.3.1 in rounds of 600 s. A node
 loaded for 0.45 s, prepared for 1.9 s and planned for 1.9 s, which is over twice their times alone. Over the whole round, its compute process used 52 s
 of CPU time. The 19.5 s hold 78 core-seconds, so other processes took at least a third. The roofline above leaves out their other work: every site
-sent a watch, and the next round's uploads began at once. That run was not profiled. Front ends used 4.9 ms for each site, with 2.4 handshakes and
-6 GET requests, and a node peaked at 9.0 GiB without its boards.
+sent a watch, and the next round's uploads began at once. That run was not profiled. A site took 6.78 ms of CPU time (front ends 4.87, state 1.00, compute 0.39,
+storage 0.35, etcd 0.17), with 2.4 handshakes and 6.2 GET requests, and a node peaked at 8.9 GiB without its boards.
 
 Two periodic scans in the front ends were then timed by themselves, for one node's share:
 

@@ -83,6 +83,39 @@ On another machine with nodes of 4 cores, `1ce30131` gave 6,361, 2,808 and 5,160
 Requests that wait in their sockets are still invisible to admission. Above the capacity they wait for over a second, and sites
 then hedge, which adds work.
 
+## Against version 0.3.1
+
+a183d6f6 and 25f8a496 ran alternately on a 32-core AMD EPYC virtual machine that ran nothing else, with `--cores-per-node 4 --sites 30000
+--interval 30 --blend-timeout 10`. [Performance](../docs/performance.md#uploads) has each run's rate and latency. No run had a violation,
+and the driver's lag stayed below 50 ms. Three of the twelve planned runs were skipped for lack of time, among them 16,000 unchanged uploads a second.
+
+**Both targets were missed.** New uploads reached half of 16,000 a second, and unchanged ones 82% of 20,000, with a p99 far above 0.5 s.
+
+| Commit, offered a second | Receipts a second | CPU for each offered upload, ms: all (front ends, storage, state, compute, etcd) | Responses `overloaded` | Timeouts | Largest peak PSS, MiB | Steal time, s |
+|---|---|---|---|---|---|---|
+| a183d6f6, 6,000 new | 3,608 | 1.37 (0.74, none, 0.55, none, 0.08) | 149,059 | 0 | 2,899 | 23 |
+| The same | 5,049 | 1.18 (0.57, none, 0.53, none, 0.09) | 45,594 | 0 | 2,912 | 7 |
+| 25f8a496, 12,000 new | 7,756 | 0.95 (0.50, 0.24, 0.12, 0.05, 0.04) | 269,268 | 0 | 3,343 | 4 |
+| 25f8a496, 14,000 new | 5,908 | 0.80 (0.44, 0.20, 0.09, 0.05, 0.03) | 318,217 | 30,883 | 3,342 | 20 |
+| 25f8a496, 16,000 new | 8,026 | 0.73 (0.41, 0.17, 0.09, 0.04, 0.03) | 310,567 | 36,045 | 3,383 | 12 |
+| a183d6f6, 3,500 unchanged | 3,102 | 1.73 (0.60, none, 1.01, none, 0.12) | 18,605 | 0 | 2,092 | 23 |
+| The same | 3,234 | 1.72 (0.57, none, 1.03, none, 0.12) | 9,969 | 0 | 2,164 | 7 |
+| 25f8a496, 18,000 unchanged | 14,870 | 0.64 (0.36, 0.13, 0.11, 0.01, 0.03) | 125,785 | 0 | 2,306 | 12 |
+| 25f8a496, 20,000 unchanged | 16,470 | 0.59 (0.33, 0.12, 0.10, 0.01, 0.02) | 162,205 | 0 | 2,321 | 20 |
+
+Steal time is summed over all cores and over a sequence of two or three loads, which took 150 to 260 s. In every run of 25f8a496, the nodes used
+over 11 of their 12 cores, and front ends took more than half of that. They also pay for each refusal and retry, so a lower offered rate may give more receipts.
+Nodes of 4 cores gave hardly more new uploads than those of 2 cores above, which had a third of the sites and were barely overloaded.
+
+Under the lighter driver `benchmarks/ingest.py --cores-per-node 4 --processes 12 --seconds 6`, with 4,000 sites, version 0.3.1 had given these
+medians and ranges of three runs. Version 0.4.0 was not measured with it here.
+
+| Offered a second | Receipts a second | Receipt p99 |
+|---|---|---|
+| 12,000 new | 6,432 (6,276 to 7,002) | 1.11 s (0.90 to 1.17) |
+| 50,000 new | 5,587 (5,209 to 6,117) | 1.94 s (1.94 to 2.53) |
+| 19,000 unchanged | 3,890 (3,785 to 4,050) | 2.03 s (1.64 to 2.58) |
+
 ## What failed
 
 | Trial | Result |
