@@ -150,6 +150,10 @@ class LongPolls:
         polls, self._lazy_checks = self._lazy_checks, []
         self._send_checks(polls, is_lazy=True)
 
+    def send_urgent_checks(self) -> None:
+        polls, self._urgent_checks = self._urgent_checks, []
+        self._send_checks(polls, is_lazy=False)
+
     def handle_message(self, message: messages.StateMessage) -> None:
         match message:
             case messages.PollChecks():
@@ -178,12 +182,8 @@ class LongPolls:
             self._waiting.pop(poll, None)
             poll.is_checking = True
             if not (is_lazy or self._urgent_checks):
-                self._loop.call_soon(self._send_urgent_checks)
+                self._loop.call_soon(self.send_urgent_checks)
             (self._lazy_checks if is_lazy else self._urgent_checks).append(poll)
-
-    def _send_urgent_checks(self) -> None:
-        polls, self._urgent_checks = self._urgent_checks, []
-        self._send_checks(polls, is_lazy=False)
 
     def _send_checks(self, polls: list[Poll], *, is_lazy: bool) -> None:
         for start in range(0, len(polls), _BATCH_SIZE):

@@ -45,6 +45,13 @@ class BlendApi:
         self._polls.send_lazy_checks()
         self.fetches.refuse_slow_fetches()
 
+    def exchange_messages(self) -> None:
+        """Advance the polls now, instead of in the next iterations of the loop."""
+        self._polls.send_urgent_checks()
+        self.channel.exchange_messages()
+        # The results of checks can request blends.
+        self.channel.exchange_messages()
+
     def _abort_poll(self, poll: "_HttpPoll") -> None:
         self.fetches.end_fetch(poll.request)
         self._polls.end_poll(poll)

@@ -75,12 +75,15 @@ class FrontEndServer:
                 self._reload_certificate()
 
     def _start_connection(self, accepted: socket.socket) -> None:
+        # A poll takes several messages, each of which would wait for an iteration's handshakes.
+        self._blends.exchange_messages()
         connection = HttpConnection(self._handle_request, self._connections, self._limits)
         on_close = functools.partial(self._limits.remove_connection, connection)
         transport = TlsTransport(lambda: connection, self._tls.context, accepted, on_close)
         if not transport.is_closing():
             connection.attach_transport(transport)
             self._limits.add_connection(connection)
+        self._blends.exchange_messages()
 
     def _reload_certificate(self) -> None:
         """A client learns of a rotation from the new certificate, so it must connect again."""
