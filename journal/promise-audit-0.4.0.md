@@ -1,6 +1,7 @@
 # The audit of 0.4.0
 
-All runs were on 18 cores of one 32-core machine, which other tests shared. Each node had its own network namespace.
+All runs were on one 32-core machine, which other tests shared. Each node had its own network namespace. The first sections
+describe runs on 18 cores, before the data path was rewritten. [The last one](#after-the-rewrite-of-the-data-path) repeats the audit.
 
 ## Recorded loads
 
@@ -69,3 +70,64 @@ A reboot was simulated by deleting `round-timer`.
 - Slow nodes during an upgrade, a disk with low throughput, and etcd on a disk of its own.
 - A name whose lookup times out, file systems without birth times, real reboots and power failures.
 - `Site` and the agent, backups, certificates, adding and removing nodes, 7 aggregators, and separate machines.
+
+## After the rewrite of the data path
+
+The same load ran on 22 cores, at load averages of 19 to 90, with rounds of 5 s. The faults now include kills, repeated kills,
+pauses and slowdowns of the storage process, the compute process and the front ends, on one node or on all. Except in the
+first upgrade, sites uploaded early in a round, so that nodes computed it ahead of its close. Every third round then got a few
+uploads in its last 0.5 s. Operators' commands and most faults were also aimed at that time.
+
+| Run | Commit | Sites | Requests | Fault episodes | Slowest blend |
+|---|---|---|---|---|---|
+| 3 aggregators and a worker, random faults | `25f8a496` | 300 | 82,277 | 32 | 6.1 s |
+| The same nodes: each new process, cuts, and emptied disks of an aggregator and the worker | `25f8a496` | 600 | 111,708 | 26 | 6.1 s |
+| One node, random faults, a retention of 3 rounds | `25f8a496` | 300 | 31,743 | 14 | 0.5 s |
+| One node: its storage and compute processes | `25f8a496` | 300 | 29,171 | 15 | 3.7 s |
+| Upgrade from `a183d6f6` of 3 aggregators and a worker; every storage process killed at the rise to level 5 | `25f8a496` | 300 | 61,601 | 24 | 6.0 s |
+| Upgrade from `a183d6f6` of 3 nodes; the leader killed at the rise | `96161612` | 500 | 89,522 | 22 | 11.5 s |
+| 3 aggregators and a worker: each new process, a cut, an emptied disk and a full restart | `96161612` | 400 | 52,514 | 14 | 8.0 s |
+
+All four promises held for 88,408 acknowledged uploads, in 458,536 requests and 147 fault episodes. A blend's time excludes
+faults that hit a majority, or the only node. The nodes used 215 early jobs, 100 rounds committed an upload from their last 0.5 s,
+and 56 revocations, rotations, exclusions and inclusions ended in a round's last 0.6 s. 64,397 served blends were compared with a later
+computation, and had the same bytes. The checker again caught 16 of 16 corrupted records.
+
+A script also acted 0.1 to 0.3 s before each of 35 closes, on `25f8a496`, while three aggregators and a worker held polls. It
+sent nothing, a new site's upload, a replacement, a revocation, a rotation, an exclusion or an inclusion. Meanwhile nothing was
+paused, or one node's compute, storage, state or front-end processes were. Every blend had the expected input digest and
+bytes, and lacked a withdrawn site's class. Every held or new poll with a revoked or rotated token got 401.
+
+### A flood of clients with short timeouts
+
+This is the restart of `tests/faults/test_recovery.py`, with handshakes of 60 ms and 400 plain clients. They have a constant timeout of 1 s, and
+retry after 20 ms. The load average was 60 to 100 in most runs. The changes were applied to `25f8a496`.
+
+| Version | Slowest blend, in each run | Median of a successful fetch |
+|---|---|---|
+| `a183d6f6` | 48, 54, 58 s | 0.25 s |
+| `25f8a496` | **Failed 3 of 3 runs**: one after 73 s, and the others at the test's timeout of 70 s | 0.44 s |
+| The same, shedding after 1 s instead of 8 s | Failed | |
+| Polls advance before each handshake | 63 s, which fails | 0.30 s |
+| The same for all calls to the state process | 59 s | 0.31 s |
+| **Polls advance before and after each handshake** (`96161612`) | 58 s | 0.26 s |
+
+The first guess, the longer wait for a handshake, was wrong. A poll in a front end takes more messages than in 0.3.1, and each waited for an
+iteration of the loop, with its handshakes. More fetches then timed out, and each timeout costs another handshake. The fix restores the
+latency of 0.3.1. It has one run, beside the last one of `a183d6f6`, and both versions are near the limit of 60 s in this case. So
+a unit test holds the fix, and no fault test does. Its effect on a large fleet is not measured.
+
+That fault test now takes a deferred connection as its evidence of overload, instead of a shed one. This is weaker: a connection is
+deferred after 0.2 s, and was shed after 1 s. Its load, history check and deadline are unchanged. On the busy machine, neither count shows
+that the slow handshakes took effect:
+
+| 450 SDK sites on `9c1af30d` | Deferred | Shed |
+|---|---|---|
+| Handshakes of 60 ms | 373 | 284 |
+| No added delay | 116 | 2 |
+
+### Not checked after the rewrite
+
+- More than 600 sites, 5 or 7 aggregators, slow links, clocks and restored copies.
+- Power failures: a kill keeps the page cache, so these runs cannot show a missing fsync.
+- Full or damaged disks, `Site` and the agent, backups, certificates, and adding or removing nodes.
