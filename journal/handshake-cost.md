@@ -62,3 +62,6 @@ gives the oldest deferred connection's to the new one.
 
 At their peak, the nodes served 810 sites a second, which gives a limit of 14.8 s. The recovery took 2.3 times that, and now
 takes 1.65 times. The target of 1.4 is missed by the 4.5 s from the start to the first blend.
+
+`test_recovery.py` took a shed connection as its evidence of overload, and now takes a deferred one. A review found that
+weaker, because a connection is deferred after 0.2 s. The test's load, history check and deadline are unchanged.
