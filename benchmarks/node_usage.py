@@ -98,11 +98,10 @@ class NodeUsage:
             node_pid = self._pids[name] = self._local.get_pid(name) or self._pids[name]
             size_bytes = 0
             with contextlib.suppress(OSError, StopIteration):
-                for pid in [node_pid, *list_children(node_pid)]:
-                    cpu_seconds, process_bytes = _read_usage(pid)
-                    part = "state process" if pid == node_pid else _name_child(pid)
+                for pid, part in list_node_processes(node_pid).items():
+                    cpu_seconds = _read_cpu_seconds(pid)
                     self._samples[name].setdefault(pid, [part, cpu_seconds, 0])[2] = cpu_seconds
-                    size_bytes += process_bytes
+                    size_bytes += measure_memory(pid)
             self._last_bytes[name] = size_bytes
             self._peak_bytes[name] = max(self._peak_bytes[name], size_bytes)
 
@@ -141,14 +140,21 @@ def list_children(pid):
     return [int(child) for path in paths for child in path.read_text().split()]
 
 
-def _read_usage(pid):
-    """Return the CPU seconds and the proportional set size in bytes, with any boards."""
+def list_node_processes(node_pid):
+    """Return the kind of each of the node's processes, by pid."""
+    return {node_pid: "state process"} | {pid: _name_child(pid) for pid in list_children(node_pid)}
+
+
+def _read_cpu_seconds(pid):
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_memory(pid):
+    """Return the proportional set size in bytes, with any boards."""
     lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
     size_kib = next(int(line.split()[1]) for line in lines if line.startswith("Pss:"))
-    return (int(fields[11]) + int(fields[12])) / os.sysconf(
-        "SC_CLK_TCK"
-    ), size_kib * 1024 + _measure_boards(pid)
+    return size_kib * 1024 + _measure_boards(pid)
 
 
 def _measure_boards(pid):

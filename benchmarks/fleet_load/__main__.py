@@ -63,6 +63,16 @@ def parse_arguments(words=None):
     add("--tls-group", default="X25519", help="the driver's key share")
     add("--front-ends", type=int, help="of each node; by default enough for one node's loss")
     add("--blend-timeout", type=float, default=180, help="seconds after the last close")
+    add(
+        "--output", type=Path, help="a new directory that keeps records, samples, logs and profiles"
+    )
+    add(
+        "--profile",
+        action="append",
+        default=[],
+        metavar="OFFSET:SECONDS",
+        help="profile a node with perf and py-spy, from OFFSET seconds after the last close",
+    )
     add("--seed", type=int, default=0)
     arguments = parser.parse_args(words)
     if not 1 <= arguments.fault_round <= arguments.rounds:
@@ -96,7 +106,9 @@ def main():
         open_cluster(arguments, node_options) as local,
         tempfile.TemporaryDirectory(prefix="protoblend-load-") as directory,
     ):
-        violations = uvloop.run(LoadTest(arguments, local, Path(directory)).run_test())
+        output_directory = arguments.output or Path(directory)
+        output_directory.mkdir(parents=True, exist_ok=True)
+        violations = uvloop.run(LoadTest(arguments, local, output_directory).run_test())
     sys.exit(bool(violations))
 
 

@@ -2,8 +2,12 @@
 
 import asyncio
 import contextlib
+import shutil
+import subprocess
+import sys
 import time
 from collections import Counter
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -90,6 +94,7 @@ class LoadTest:
                     inject_fault(arguments, self._local, admin, simulation, self._usage, exit_stack)
                 )
                 end_time = start_time + arguments.rounds * arguments.interval
+                self._start_observers(end_time, exit_stack)
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(end_time + arguments.blend_timeout - time.time()):
                         await drivers.wait_until_finished()
@@ -99,6 +104,20 @@ class LoadTest:
                 self.output = await drivers.stop_processes()
                 self._restart_time = await fault
                 await history
+
+    def _start_observers(self, end_time, exit_stack):
+        local, command = self._local, [sys.executable, "-m"]
+        bundles = [local.cluster.get_bundle_directory(name) for name in local.node_names]
+        exit_stack.callback(shutil.copytree, local.directory / "logs", self._directory / "logs")
+        sampler = [*command, "benchmarks.fleet_load.sampler", self._directory, *bundles]
+        exit_stack.callback(subprocess.Popen(sampler).terminate)
+        for window in self._arguments.profile:
+            offset, seconds = window.split(":")
+            prefix = self._directory / f"profile{offset}"
+            words = prefix, bundles[-1], str(end_time + float(offset)), seconds
+            with Path(f"{prefix}.txt").open("w") as file:
+                profiler = [*command, "benchmarks.fleet_load.profiler", *words]
+                exit_stack.enter_context(subprocess.Popen(profiler, stdout=file))
 
     def _create_driver_options(self, start_time):
         arguments = self._arguments
