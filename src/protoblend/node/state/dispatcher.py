@@ -16,6 +16,9 @@ from protoblend.serving.access.authentication import (
 from protoblend.serving.calls import SharedWaits, SiteCall
 from protoblend.serving.ipc import messages
 
+# For this long after the scheduled close, a request for the open round waits for the next one.
+_CLOSE_TIMEOUT_SECONDS = 0.5
+
 
 class Dispatcher:
     def __init__(
@@ -70,11 +73,18 @@ class Dispatcher:
                 call.send_reply(query.failure)
             case messages.GetRound():
                 self._waits.run_after(
-                    self._follower.synchronize,
+                    self._read_open_round,
                     (),
                     call,
                     lambda state: self._send_round(call, own_site_id, state),
                 )
+
+    async def _read_open_round(self) -> ClusterState:
+        """A site cannot upload to a round whose close is being committed, and would back off."""
+        await self._follower.synchronize()
+        if 0 < (overdue_seconds := self._clock.get_overdue_seconds()) < _CLOSE_TIMEOUT_SECONDS:
+            await self._follower.round_signal.wait(_CLOSE_TIMEOUT_SECONDS - overdue_seconds)
+        return self._follower.state
 
     def _send_round(self, call: SiteCall, site_id: str | None, state: ClusterState) -> None:
         assert call.credential is not None
