@@ -58,17 +58,18 @@ def open_cluster(arguments, node_options=None):
             local.stop()
 
 
-def start_nodes(local, arguments):
+def start_nodes(local, arguments, names=None):
     """Start the nodes that are not running, and pin this thread to the cores that they leave."""
     cores, cores_per_node = _INITIAL_CORES, arguments.cores_per_node or 0
-    if len(cores) <= cores_per_node * len(local.node_names):
+    names = names or local.node_names
+    if len(cores) <= cores_per_node * len(names):
         raise SystemExit(
-            f"{len(local.node_names)} nodes of {cores_per_node} cores leave none of the "
+            f"{len(names)} nodes of {cores_per_node} cores leave none of the "
             f"{len(cores)} available cores for the driver"
         )
     # The launcher starts nodes with this interpreter, and they inherit this thread's cores.
     with mock.patch.object(sys, "executable", os.fspath(arguments.node_python)):
-        for name in local.node_names:
+        for name in names:
             os.sched_setaffinity(0, cores[:cores_per_node] or cores)
             local.start_node(name)
             cores = cores[cores_per_node:]

@@ -1,7 +1,5 @@
 """Latencies and rates from the driver's records. What never arrived has an infinite latency."""
 
-from collections import Counter
-
 import numpy as np
 
 from benchmarks.fleet_load.processes import Kind
@@ -92,12 +90,3 @@ def print_traffic(output):
         f"PSS {counters['usage']['memory_kib'] >> 10:,} MiB at the end\n"
         f"  lag: {format_latencies(ticks['time'] - ticks['due_time'])}"
     )
-
-
-def print_node_usage(summaries, unit_count, unit):
-    """Print `NodeUsage.summarize_usage()`, with the CPU time divided by `unit_count`."""
-    parts = sum((usage["cpu_seconds_by_part"] for usage in summaries.values()), Counter())
-    shares = ", ".join(f"{name} {1000 * value / unit_count:.2f}" for name, value in parts.items())
-    peaks = ", ".join(f"{usage['peak_memory_mib']:,}" for usage in summaries.values())
-    print(f"  nodes' CPU for each {unit}: {1000 * parts.total() / unit_count:.2f} ms ({shares})")
-    print(f"  nodes' peak PSS: {peaks} MiB")

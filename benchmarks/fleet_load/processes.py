@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import enum
+import functools
 import os
 import resource
 import subprocess
@@ -13,14 +14,14 @@ import numpy as np
 
 # As in driver/client.h.
 _MAX_CONNECTIONS_PER_SITE = 4
-# Each process has its own source address, and so the whole range of ports.
+# On the loopback interface, each process has its own source address, and so all ports.
 _MAX_CONNECTIONS_PER_PROCESS = 20_000
 _SPARE_DESCRIPTOR_COUNT = 32
 # `Kind` and `Record` in driver/recorder.h.
-Kind = enum.IntEnum("Kind", "UPLOAD RECEIPT REFUSAL BLEND CLOSE TICK", start=0)
+Kind = enum.IntEnum("Kind", "UPLOAD RECEIPT REFUSAL BLEND CLOSE TICK HANDSHAKE FAILURE", start=0)
 RECORD_TYPE = np.dtype(
-    [(name, "u4") for name in ("kind", "site_index", "sequence", "value")]
-    + [("round", "u8"), ("due_time", "f8"), ("time", "f8")]
+    [(name, "u4") for name in ("kind", "site_index", "sequence", "value", "round", "node")]
+    + [("due_time", "f8"), ("time", "f8")]
     + [("digest", "V32"), ("input_digest", "V32")]
 )
 
@@ -34,11 +35,13 @@ class DriverOutput:
     findings: list[tuple[str, str]]
     process_count: int
 
+    @functools.cached_property
+    def _records_by_kind(self):
+        return {kind: self.records[self.records["kind"] == kind] for kind in Kind}
+
     def select_records(self, kind, round_number=None):
-        is_selected = self.records["kind"] == kind
-        if round_number is not None:
-            is_selected &= self.records["round"] == round_number
-        return self.records[is_selected]
+        records = self._records_by_kind[kind]
+        return records if round_number is None else records[records["round"] == round_number]
 
 
 def build_driver(directory):
@@ -66,9 +69,11 @@ class DriverProcesses:
 
     async def start_processes(self, seed, **options):
         for index, path in enumerate(self._paths):
+            loopback_address = f"127.1.{index // 250}.{1 + index % 250}"
+            is_loopback = options["node_addresses"].startswith("127.")
             options |= {
-                "seed": seed * len(self._paths) + index,
-                "source_address": f"127.1.{index // 250}.{1 + index % 250}",
+                "seed": seed + index,
+                "source_address": loopback_address if is_loopback else "0.0.0.0",
                 "sites_path": path,
                 "records_path": path.with_suffix(".records"),
             }
@@ -87,19 +92,24 @@ class DriverProcesses:
         await asyncio.gather(*map(read_lines, self._processes))
 
     async def stop_processes(self):
-        """End the processes, finished or not, and return their `DriverOutput`."""
+        """End the processes, finished or not, and save their lines beside their records."""
         for process in self._processes:
             process.stdin.close()
         for process in self._processes:
             self._lines += (await process.stdout.read()).decode().splitlines()
             if await process.wait():
                 raise RuntimeError(f"a driver process exited with {process.returncode}")
-        counters, findings = collections.defaultdict(collections.Counter), []
-        for line in self._lines:
+        self._program.with_name("driver.lines").write_text("\n".join(self._lines))
+
+
+def read_driver_output(directories):
+    counters, findings, records = collections.defaultdict(collections.Counter), [], []
+    for path in (path for directory in directories for path in directory.glob("driver.lines")):
+        for line in path.read_text().splitlines():
             match line.split():
                 case "counter", group, name, count:
                     counters[group][name] += int(count)
                 case "finding", rule, *words:
                     findings.append((rule, " ".join(words)))
-        records = [np.fromfile(path.with_suffix(".records"), RECORD_TYPE) for path in self._paths]
-        return DriverOutput(np.concatenate(records), counters, findings, len(self._paths))
+        records += (np.fromfile(other, RECORD_TYPE) for other in path.parent.glob("*.records"))
+    return DriverOutput(np.concatenate(records), counters, findings, len(records))

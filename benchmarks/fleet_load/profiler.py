@@ -22,7 +22,7 @@ _LINE_COUNT = 25
 def record_profiles(prefix, node_pid, seconds):
     """Return the paths of the stacks of each kind of process."""
     cores = ",".join(map(str, os.sched_getaffinity(node_pid)))
-    commands = [["perf", "record", "-F199", "-C", cores, "-o", f"{prefix}.perf", "sleep", seconds]]
+    commands = [["perf", "record", "-qF199", "-C", cores, "-o", f"{prefix}.perf", "sleep", seconds]]
     paths = collections.defaultdict(list)
     for pid, kind in list_node_processes(node_pid).items():
         if kind != "etcd" and len(paths[kind]) < _MAX_PROCESS_COUNT_PER_KIND:

@@ -20,9 +20,8 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from benchmarks.fleet_load.__main__ import parse_arguments
+from benchmarks.fleet_load.__main__ import parse_arguments, run_test
 from benchmarks.fleet_load.figures import get_first_receipts
-from benchmarks.fleet_load.run import LoadTest
 from benchmarks.node_usage import open_cluster
 from protoblend.protocol.uploads import compute_upload_digest, decode_upload
 
@@ -131,9 +130,7 @@ async def run_behind_proxies(arguments, local, directory):
         handler = functools.partial(proxy_connection, node, client_context)
         server = await asyncio.start_server(handler, "127.0.0.1", 0, ssl=context)
         ports.append(server.sockets[0].getsockname()[1])
-    test = LoadTest(arguments, local, directory, ports)
-    await test.run_test()
-    return test
+    return await run_test(arguments, local, directory, ports)
 
 
 def main():

@@ -7,7 +7,7 @@
 
 // A set of nodes, with one bit for each.
 using NodeMask = unsigned;
-// driver.py sizes a process by this limit.
+// processes.py sizes a process by this limit.
 constexpr size_t MAX_CONNECTIONS_PER_SITE = 4;
 constexpr double REQUEST_TIMEOUT_SECONDS = 30;
 
@@ -17,6 +17,7 @@ inline bool is_retryable(const Response& response) {
 }
 
 inline double draw_backoff_seconds(const Response& response, int retry_count) {
+    if (get_options().retry_seconds) return get_options().retry_seconds;
     double bound = (response.code == "timeout" ? 2 : 0.2) * std::pow(2, retry_count);
     return atof(response.get_header("Retry-After").c_str()) +
            draw_uniform(0, std::min(15.0, bound));
@@ -134,15 +135,17 @@ class Client {
             (*idle)->close_socket("");
             connections.erase(idle);
         }
-        connections.push_back(std::make_shared<Connection>(node));
+        connections.push_back(std::make_shared<Connection>(site_index, node));
         connections.back()->open_socket();
         return connections.back().get();
     }
 
     void observe_response(int node, const Response& response) {
-        if (is_retryable(response))
+        if (is_retryable(response)) {
             counters["failure " +
                      (response.code.empty() ? std::to_string(response.status) : response.code)]++;
+            write_record({.kind = Kind::FAILURE, .site_index = site_index, .node = uint32_t(node)});
+        }
         if (response.code == "closed_before_handshake") last_shed_time = get_time();
         if (response.status) failed_nodes &= ~(1u << node);
         else if (response.code != "dropped_by_driver") failed_nodes |= 1u << node;

@@ -22,7 +22,6 @@ inline void create_tls_context(const std::string& ca_path, const std::string& gr
     SSL_CTX_set_verify(tls_context, SSL_VERIFY_PEER, nullptr);
     SSL_CTX_set_mode(tls_context, SSL_MODE_RELEASE_BUFFERS);
     SSL_CTX_set_read_ahead(tls_context, 1);
-    X509_VERIFY_PARAM_set1_ip_asc(SSL_CTX_get0_param(tls_context), "127.0.0.1");
     if (!SSL_CTX_load_verify_locations(tls_context, ca_path.c_str(), nullptr) ||
         !SSL_CTX_set1_groups_list(tls_context, group.c_str()))
         throw std::runtime_error("OpenSSL refuses ca_path " + ca_path + " or tls_group " + group);
@@ -34,6 +33,7 @@ struct Response {
     // The problem code, or the name of the transport failure.
     std::string code{};
     std::string head{}, body{};
+    int node = 0;
 
     // Returns an empty string if the header is absent.
     std::string get_header(const std::string& name) const {
@@ -50,7 +50,7 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
     static inline uint32_t established_count = 0;
     const int node;
 
-    explicit Connection(int node) : node(node) {}
+    Connection(uint32_t site_index, int node) : node(node), site_index(site_index) {}
     bool is_closed() const { return descriptor < 0; }
     bool is_idle() const { return !is_closed() && !on_response; }
 
@@ -58,7 +58,8 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
     void open_socket() {
         sockaddr_in source{AF_INET, 0, {inet_addr(get_options().source_address.c_str())}, {}};
         uint16_t port = std::stoi(get_options().node_ports[node]);
-        sockaddr_in target{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {}};
+        in_addr address{inet_addr(get_options().node_addresses[node].c_str())};
+        sockaddr_in target{AF_INET, htons(port), address, {}};
         int enabled = 1;
         descriptor = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
         if (descriptor < 0 ||
@@ -68,6 +69,7 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
             (connect(descriptor, (sockaddr*)&target, sizeof target) && errno != EINPROGRESS))
             throw std::system_error(errno, std::generic_category(), "opening a connection");
         tls = SSL_new(tls_context);
+        SSL_set1_host(tls, get_options().node_hosts[node].c_str());
         SSL_set_fd(tls, descriptor);
         loop.register_handler(descriptor, weak_from_this());
         loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, [weak = weak_from_this()] {
@@ -105,6 +107,8 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
     }
 
   private:
+    const uint32_t site_index;
+    const double open_time = get_time();
     int descriptor = -1;
     SSL* tls = nullptr;
     bool is_established = false;
@@ -127,6 +131,10 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
             return close_unless_blocked(result, "closed_before_handshake");
         is_established = true;
         established_count++;
+        write_record({.kind = Kind::HANDSHAKE,
+                      .site_index = site_index,
+                      .node = uint32_t(node),
+                      .due_time = open_time});
         counters[std::string("handshake ") +
                  SSL_group_to_name(tls, SSL_get_negotiated_group(tls))]++;
     }
@@ -152,7 +160,7 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
     Response parse_response() {
         size_t head_size = input.find("\r\n\r\n");
         if (head_size == input.npos) return {};
-        Response response{.head = input.substr(0, head_size)};
+        Response response{.head = input.substr(0, head_size), .node = node};
         size_t body_size = atol(response.get_header("Content-Length").c_str());
         if (input.size() < head_size + 4 + body_size) return {};
         response.status = atoi(input.c_str() + strcspn(input.c_str(), " "));

@@ -33,7 +33,7 @@ struct UploadTemplate {
 };
 
 struct Content {
-    static constexpr uint64_t DIMENSION = 256, WINDOW_COUNT = 1 << 22;
+    static constexpr uint64_t WINDOW_COUNT = 1 << 22;
     // The content file, which starts with the noise table.
     static inline const char* file;
     std::string canonical, body;
@@ -57,13 +57,16 @@ struct Content {
         canonical.assign(start, layout.canonical_size);
         body.assign(start + layout.canonical_size, layout.body_size);
 
+        uint16_t dimension;
+        memcpy(&dimension, start + 4, sizeof dimension);
         size_t size = layout.prototypes_size + layout.mean_size;
         char* rows = canonical.data() + canonical.size() - size;
         std::vector<float> values(size / sizeof(float));
         memcpy(values.data(), rows, size);
         const float *offset = get_window(site_index, 0), *noise = get_window(site_index, revision);
+        // The dimension is a power of two.
         for (size_t index = 0; index < values.size(); index++)
-            values[index] = values[index] + offset[index % DIMENSION] + noise[index];
+            values[index] = values[index] + offset[index & (dimension - 1)] + noise[index];
         memcpy(rows, values.data(), size);
         memcpy(&body[layout.prototypes_offset], rows, layout.prototypes_size);
         memcpy(&body[layout.mean_offset], rows + layout.prototypes_size, layout.mean_size);

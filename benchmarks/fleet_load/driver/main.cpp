@@ -33,8 +33,8 @@ static void start_round(uint64_t round, double start_time);
 
 static void handle_close(uint64_t round, double close_time) {
     const Options& options = get_options();
-    write_record({.kind = Kind::CLOSE, .round = round, .due_time = close_time});
-    if (round == options.reconnect_round)
+    write_record({.kind = Kind::CLOSE, .round = uint32_t(round), .due_time = close_time});
+    if (std::ranges::count(options.reconnect_rounds, std::to_string(round)))
         for (Site& site : sites)
             if (draw_uniform() < options.reconnect_fraction) site.client.drop_connections();
     if (round < options.last_round) start_round(round + 1, close_time);

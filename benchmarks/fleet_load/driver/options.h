@@ -1,4 +1,4 @@
-// The driver's command line: NAME=VALUE pairs, all required. driver.py writes them.
+// The driver's command line: NAME=VALUE pairs, all required. run.py writes them.
 #pragma once
 
 #include <cstdint>
@@ -25,8 +25,10 @@ inline std::vector<std::string> get_list(const std::string& name) {
 }
 
 struct Options {
-    // The URLs as `Protoblend-Owners` lists them, and the loopback port that reaches each node.
+    // The URLs as `Protoblend-Owners` lists them, and how to reach each node.
     std::vector<std::string> node_urls = get_list("node_urls");
+    std::vector<std::string> node_hosts = get_list("node_hosts");
+    std::vector<std::string> node_addresses = get_list("node_addresses");
     std::vector<std::string> node_ports = get_list("node_ports");
     std::string source_address = get_text("source_address");
     uint64_t first_round = get_number("first_round");
@@ -42,11 +44,13 @@ struct Options {
     double replay_fraction = get_number("replay_fraction");
     // The `wait` of a long poll while the close is further away than this.
     double poll_seconds = get_number("poll_seconds");
+    // If positive, each retry follows after this delay, without backoff and `Retry-After`.
+    double retry_seconds = get_number("retry_seconds");
     // 1: a site stays connected to its owner. 2: to its standby too.
     int connections_per_site = get_number("connections_per_site");
-    // This fraction of the sites loses its connections at the close of `reconnect_round`.
+    // This fraction of the sites loses its connections at the closes of `reconnect_rounds`.
     double reconnect_fraction = get_number("reconnect_fraction");
-    uint64_t reconnect_round = get_number("reconnect_round");
+    std::vector<std::string> reconnect_rounds = get_list("reconnect_rounds");
 
     bool receives_blends() const { return uploads_per_site == 0; }
 };

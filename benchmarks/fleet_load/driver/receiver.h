@@ -144,7 +144,8 @@ class Receiver {
         write_record({.kind = Kind::BLEND,
                       .site_index = client.site_index,
                       .value = uint32_t(response.body.size()),
-                      .round = round,
+                      .round = uint32_t(round),
+                      .node = uint32_t(response.node),
                       .digest = compute_digest(response.body),
                       .input_digest = parse_digest(fields["input_digest"].text)});
         return round;

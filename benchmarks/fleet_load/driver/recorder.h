@@ -10,8 +10,8 @@
 
 using Digest = std::array<unsigned char, 32>;
 
-// Keep `Kind` and `Record` equal to `Kind` and `RECORD_TYPE` in driver.py.
-enum class Kind : uint32_t { UPLOAD, RECEIPT, REFUSAL, BLEND, CLOSE, TICK };
+// Keep `Kind` and `Record` equal to `Kind` and `RECORD_TYPE` in processes.py.
+enum class Kind : uint32_t { UPLOAD, RECEIPT, REFUSAL, BLEND, CLOSE, TICK, HANDSHAKE, FAILURE };
 
 struct Record {
     Kind kind;
@@ -19,8 +19,10 @@ struct Record {
     uint32_t sequence = 0;
     // An upload's content revision, a blend's size in bytes, or a tick's connection count.
     uint32_t value = 0;
-    uint64_t round = 0;
-    // When the upload, close or tick was scheduled.
+    uint32_t round = 0;
+    // The index of the node that sent a blend, finished a handshake or failed.
+    uint32_t node = 0;
+    // When the upload, close or tick was scheduled, or the connection was opened.
     double due_time = 0;
     double time = 0;
     // An upload's canonical digest, or the SHA-256 of a blend's body.

@@ -36,7 +36,8 @@ class Site {
         const Options& options = get_options();
         revision += revision == 0 || draw_uniform() < options.changed_fraction;
         Content content(template_offset, client.site_index, revision);
-        Record upload{Kind::UPLOAD, client.site_index, sequence, revision, round, due_time};
+        Record upload{Kind::UPLOAD, client.site_index, sequence, revision, uint32_t(round)};
+        upload.due_time = due_time;
         upload.digest = compute_digest(content.canonical);
         write_record(upload);
         if (sequence == 1 && (options.receives_blends() || round == options.first_round))
