@@ -68,9 +68,6 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
             bind(descriptor, (sockaddr*)&source, sizeof source) ||
             (connect(descriptor, (sockaddr*)&target, sizeof target) && errno != EINPROGRESS))
             throw std::system_error(errno, std::generic_category(), "opening a connection");
-        tls = SSL_new(tls_context);
-        SSL_set1_host(tls, get_options().node_hosts[node].c_str());
-        SSL_set_fd(tls, descriptor);
         loop.register_handler(descriptor, weak_from_this());
         loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, [weak = weak_from_this()] {
             if (auto self = weak.lock(); self && !self->is_established)
@@ -100,7 +97,8 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
                 0, [handler = std::exchange(on_response, {}), code] { handler({0, code}); });
     }
 
-    void handle_events(uint32_t) override {
+    void handle_events(uint32_t events) override {
+        if (!is_closed() && !tls) start_tls(events);
         if (!is_closed() && !is_established) continue_handshake();
         if (!is_closed() && is_established && !output.empty()) write_request();
         if (!is_closed() && is_established) read_response();
@@ -119,14 +117,20 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
     void close_unless_blocked(int result, const char* code) {
         int error = SSL_get_error(tls, result);
         if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return;
-        if (errno == ECONNREFUSED) code = "connection_refused";
         if (SSL_get_verify_result(tls) != X509_V_OK) code = "invalid_certificate";
         ERR_clear_error();
         close_socket(code);
     }
 
+    // A connection that TCP has not established costs no key share.
+    void start_tls(uint32_t events) {
+        if (events & EPOLLERR) return close_socket("connection_refused");
+        tls = SSL_new(tls_context);
+        SSL_set1_host(tls, get_options().node_hosts[node].c_str());
+        SSL_set_fd(tls, descriptor);
+    }
+
     void continue_handshake() {
-        errno = 0;
         if (int result = SSL_connect(tls); result != 1)
             return close_unless_blocked(result, "closed_before_handshake");
         is_established = true;
