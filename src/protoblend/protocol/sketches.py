@@ -4,7 +4,11 @@ The layout is part of the algorithm version, because it decides which sites can 
 """
 
 import functools
+import itertools
+import operator
+import struct
 import zlib
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +18,7 @@ from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 
 Sketches = NDArray[np.uint64]
+_Getter = Callable[[tuple[float, ...]], tuple[float, ...]]
 
 
 class SketchField(NamedTuple):
@@ -45,6 +50,7 @@ ROWS = SketchField(0, STRATUM.shift)
 
 MEAN_ONLY_EVIDENCE = 1
 _HALF_WEIGHT_SAMPLE_COUNT = 5
+_SHAPE_BITS = [1 << bit for bit in range(SHAPE.bit_count)]
 
 
 def compute_sketch(upload: Upload, algorithm_version: int = NEWEST_ALGORITHM_VERSION) -> int:
@@ -71,12 +77,22 @@ def _compute_evidence(upload: Upload) -> int:
 
 
 def _compare_features(row: bytes) -> int:
-    values = np.frombuffer(row, "<f4")
-    first, second = _list_feature_pairs(len(values))
-    return int.from_bytes(np.packbits(values[first] > values[second], bitorder="little"), "little")
+    """Without NumPy, whose calls cost more than these 28 comparisons."""
+    layout, get_first, get_second = _create_feature_readers(len(row) // 4)
+    values = layout.unpack_from(row)
+    is_greater = map(operator.gt, get_first(values), get_second(values))
+    return sum(itertools.compress(_SHAPE_BITS, is_greater))
 
 
 @functools.cache
-def _list_feature_pairs(dimension: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    first = np.arange(SHAPE.bit_count) * dimension // SHAPE.bit_count
-    return first, (first + 1) % dimension
+def _create_feature_readers(dimension: int) -> tuple[struct.Struct, _Getter, _Getter]:
+    """Return the layout of the compared features, and getters of each pair's first and second."""
+    first = [bit * dimension // SHAPE.bit_count for bit in range(SHAPE.bit_count)]
+    second = [(index + 1) % dimension for index in first]
+    indexes = sorted({*first, *second})
+    gaps = (index - previous - 1 for previous, index in itertools.pairwise([-1, *indexes]))
+    return (
+        struct.Struct("<" + "".join(f"{4 * gap}xf" for gap in gaps)),
+        operator.itemgetter(*map(indexes.index, first)),
+        operator.itemgetter(*map(indexes.index, second)),
+    )

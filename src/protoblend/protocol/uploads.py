@@ -100,6 +100,16 @@ class MsgpackUpload(_UploadBody):
     unlabelled_mean: bytes | None = None
 
 
+class _PackedFloats(msgspec.Struct, gc=False):
+    """Little-endian float32 from a body. Most need no conversion, and so no call of NumPy."""
+
+    content: bytes
+    shape: tuple[int, ...]
+
+    def __array__(self, dtype: None = None, copy: None = None) -> NDArray[np.float32]:
+        return np.ndarray(self.shape, _FLOAT32, self.content)
+
+
 _JSON_DECODER = msgspec.json.Decoder(JsonUpload)
 _MSGPACK_DECODER = msgspec.msgpack.Decoder(MsgpackUpload)
 # Uploads share their space and most tags. One string for each saves memory and cache misses.
@@ -299,13 +309,13 @@ def _decode_json(body: bytes) -> JsonUpload:
 
 def _parse_rows(rows: bytes | list[bytes] | list[list[float]], class_count: int) -> ArrayLike:
     if not rows:
-        return []
+        return _PackedFloats(b"", (0,))
     if isinstance(rows, bytes):
         if class_count == 0 or len(rows) % (4 * class_count):
             _reject_upload(
                 f"prototypes has {len(rows)} bytes, which is not {class_count} float32 rows"
             )
-        return np.ndarray((class_count, len(rows) // (4 * class_count)), _FLOAT32, rows)
+        return _PackedFloats(rows, (class_count, len(rows) // (4 * class_count)))
     if len(rows) != class_count:
         _reject_upload(f"prototypes has {len(rows)} rows, but classes has {class_count} entries")
     if class_count > limits.CLASS_COUNT:
@@ -326,7 +336,7 @@ def _parse_unlabelled_mean(values: bytes | list[float] | None) -> ArrayLike | No
         return values
     if len(values) % 4:
         _reject_upload(f"unlabelled_mean has {len(values)} bytes, which is not a float32 row")
-    return np.frombuffer(values, "<f4")
+    return _PackedFloats(values, (len(values) // 4,))
 
 
 def _validate_classes(classes: Sequence[int], sample_counts: Sequence[int]) -> None:
@@ -363,10 +373,10 @@ def _validate_tags(tags: Mapping[str, str]) -> None:
 
 def _convert_prototypes(prototypes: ArrayLike, class_count: int) -> tuple[bytes, int]:
     """Return the rows as float32, and their dimension."""
-    values = np.asarray(prototypes)
+    values = prototypes if isinstance(prototypes, _PackedFloats) else np.asarray(prototypes)
     if class_count == 0 and values.shape[:1] == (0,):
         return b"", 0
-    if values.ndim != 2 or len(values) != class_count:
+    if len(values.shape) != 2 or values.shape[0] != class_count:
         _reject_upload(f"prototypes has shape {values.shape}; expected {class_count} rows")
     if not 1 <= values.shape[1] <= limits.MAX_DIMENSION:
         _reject_upload(
@@ -390,9 +400,9 @@ def _convert_unlabelled_mean(
             f"unlabelled_count is {row_count}; expected {limits.MIN_UNLABELLED_COUNT} to "
             f"{limits.MAX_SAMPLE_COUNT}"
         )
-    values = np.asarray(mean)
+    values = mean if isinstance(mean, _PackedFloats) else np.asarray(mean)
     lengths = (dimension,) if dimension else range(1, limits.MAX_DIMENSION + 1)
-    if values.ndim != 1 or len(values) not in lengths:
+    if len(values.shape) != 1 or values.shape[0] not in lengths:
         _reject_upload(
             f"unlabelled_mean has shape {values.shape}; expected one row of dimension "
             f"{dimension or f'1 to {limits.MAX_DIMENSION}'}"
@@ -400,12 +410,13 @@ def _convert_unlabelled_mean(
     return _convert_floats("unlabelled_mean", values)
 
 
-def _convert_floats(name: str, values: NDArray[np.generic]) -> bytes:
-    if values.dtype == _FLOAT32:
+def _convert_floats(name: str, values: NDArray[np.generic] | _PackedFloats) -> bytes:
+    if isinstance(values, _PackedFloats):
         # Only these high bytes can start an infinity, a NaN or -0.0.
-        high_bytes = (content := values.tobytes())[3::4]
+        high_bytes = values.content[3::4]
         if 0x7F not in high_bytes and 0xFF not in high_bytes and 0x80 not in high_bytes:
-            return content
+            return values.content
+        values = np.asarray(values)
     # Adding zero turns -0.0 into 0.0, which JSON encoders do not all preserve.
     with np.errstate(all="ignore"):
         rows: NDArray[np.float32] = values.astype("<f4", copy=False) + np.float32(0)
