@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 
 from protoblend.runtime.files import create_directory, sync_path, write_file
-from protoblend.storage.blocks import DISK_BLOCK_SIZE_BYTES
+from protoblend.storage.blocks import DISK_BLOCK_SIZE_BYTES, append_parts
 from protoblend.storage.index import FileVersion, SegmentIndex, get_prefix
 from protoblend.storage.records import (
     Location,
@@ -51,7 +51,6 @@ _MAX_UNSORTED_RECORD_COUNT = 32768
 # An index is due for saving once its segment has grown by this much, and by 16 times its own size.
 _MIN_UNSAVED_SIZE_BYTES = 4 << 20
 _UNSAVED_SIZE_BYTES_PER_RECORD = 320
-_MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")
 _CACHED_TAIL_SIZE_BYTES = 4 << 20
 # Confirmations are scattered, so reading the gaps between them would take much of the bandwidth.
 _CONFIRMED_GAP_SIZE_BYTES = 32 << 10
@@ -82,16 +81,6 @@ def suppress_file_damage(errnos: Collection[int] = DAMAGED_FILE_ERRNOS) -> Itera
 
 def _get_file_version(status: os.stat_result) -> FileVersion:
     return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
-
-
-def _write_parts(descriptor: int, parts: list[bytes]) -> None:
-    """Append `parts` without joining them, which would copy them while holding the GIL."""
-    for start in range(0, len(parts), _MAX_WRITE_PART_COUNT):
-        group = parts[start : start + _MAX_WRITE_PART_COUNT]
-        if (size_bytes := os.writev(descriptor, group)) < sum(map(len, group)):
-            unwritten = memoryview(b"".join(group))[size_bytes:]
-            while unwritten:
-                unwritten = unwritten[os.write(descriptor, unwritten) :]
 
 
 def _release_page_cache(descriptor: int, file_size_bytes: int) -> None:
@@ -142,7 +131,7 @@ class SegmentStore:
             index = self._load_index(key, file.fileno())
             parts, locations = encode_records(records, index.version[1])
             try:
-                _write_parts(file.fileno(), parts)
+                append_parts(file.fileno(), parts, index.version[1])
                 os.fdatasync(file.fileno())
                 if not index:
                     sync_path(self.directory)

@@ -1,11 +1,14 @@
-"""An unreadable block costs only the records in it."""
+"""A direct write appends the same bytes, and an unreadable block costs only the records in it."""
 
 import errno
+import fcntl
 import os
+import random
 
 import pytest
 
 from protoblend.protocol.uploads import compute_digest
+from protoblend.storage.blocks import append_parts
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
 KEY = SegmentKey("uploads", 1)
@@ -44,3 +47,25 @@ def test_records_of_a_failing_device_are_not_reported_as_absent(tmp_path, monkey
     fail_reads(monkeypatch, range(4096 * len(RECORDS)))
     with pytest.raises(OSError, match="Input/output"):
         store.read(KEY, RECORDS)
+
+
+@pytest.mark.parametrize("direct_write", ["whole", "short", "unsupported"])
+def test_appends_of_any_size_and_offset_keep_their_bytes(tmp_path, monkeypatch, direct_write):
+    generator, expected, direct_sizes = random.Random(0), b"", []
+
+    def write_bytes(descriptor, content, write=os.write):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
+            direct_sizes.append(len(content))
+            if direct_write == "unsupported":
+                raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
+            content = content[: 1 << 16] if direct_write == "short" else content
+        return write(descriptor, content)
+
+    monkeypatch.setattr(os, "write", write_bytes)
+    with (tmp_path / "file").open("a+b", buffering=0) as file:
+        for size_bytes in [1 << 17, 1, 1 << 17, 0, 100_001, 4095, 131_071]:
+            parts = [generator.randbytes(size_bytes) for _ in range(4)]
+            append_parts(file.fileno(), parts, len(expected))
+            expected += b"".join(parts)
+            assert os.pread(file.fileno(), len(expected) + 1, 0) == expected
+    assert [size_bytes % 4096 for size_bytes in direct_sizes] == [0] * 4
