@@ -10,15 +10,16 @@ import collections
 import itertools
 import logging
 import math
+import operator
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from protoblend.delivery import messages
 from protoblend.delivery.timers import TimerBuckets
-from protoblend.protocol.blends import Blend
+from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.rounds.board import BoardReader
 from protoblend.rounds.errors import create_blend_expired_error
@@ -31,8 +32,10 @@ logger = logging.getLogger(__name__)
 # A blend that exists is awaited for at least this long, whatever the poll's `wait` is.
 _COMPUTE_TIMEOUT_SECONDS = 30.0
 # Other work runs after this many polls.
-_BATCH_SIZE = 256
+MAX_BATCH_SIZE = 256
 _MIN_LAZY_WAIT_SECONDS = 1.0
+# A computation that takes longer may wait for a disk, and not for a core.
+_MAX_DUE_SECONDS = 20.0
 
 
 class Poll:
@@ -67,8 +70,8 @@ class Poll:
         self.checked, self.pending_round = _UNCHECKED, 0
         # The round whose blend is being computed or fetched (or 0), and how long it is awaited.
         self.round, self.compute_deadline = 0, 0.0
-        # A blend that has been found, while the token is checked again.
-        self.blend: Blend | None = None
+        # The encoded blend of that round, while the token is checked again.
+        self.blend: bytes | None = None
         # A retained round that has no blend for the site, because a record is lost.
         self.loss: tuple[int, Failure] | None = None
         self.timer_tick: int | None = None
@@ -80,7 +83,8 @@ class Poll:
         """Answer with the result of a check, which the state process has counted."""
         self.send_error(failure.create_error())
 
-    def send_blend(self, blend: Blend | None, owners: str) -> None:
+    def send_blend(self, blend: bytes | None, owners: str) -> None:
+        """`blend` is in MessagePack."""
         raise NotImplementedError
 
     def send_error(self, error: ProblemError) -> None:
@@ -88,6 +92,7 @@ class Poll:
 
 
 _UNCHECKED = messages.CheckedState()
+_is_pending = operator.attrgetter("is_pending")
 
 
 @dataclass
@@ -95,9 +100,20 @@ class _OpenBoard:
     reader: BoardReader
     # By row, the polls whose blends have been requested. Some may have ended.
     polls: dict[int, list[Poll]] = field(default_factory=dict)
+    # By row. See `LongPolls.await_own_blends`.
+    callbacks: dict[int, Callable[[], None]] = field(default_factory=dict)
+    # The rows of `polls` that were waiting at the close.
+    due_rows: set[int] = field(default_factory=set)
 
     def __post_init__(self) -> None:
         self.is_awaited = np.zeros(self.reader.status.site_count, np.bool_)
+
+    def take_polls(self, row: int) -> Sequence[Poll]:
+        """Return the polls of `row`, and run its callback."""
+        self.due_rows.discard(row)
+        if callback := self.callbacks.pop(row, None):
+            callback()
+        return self.polls.pop(row, ())
 
 
 class LongPolls:
@@ -105,7 +121,7 @@ class LongPolls:
         self._send_message = send_message
         self._loop = asyncio.get_running_loop()
         self._status = messages.DeliveryStatus()
-        self._owners = Owners()
+        self.owners, self.serving_urls = Owners(), frozenset[str]()
         self._timers = TimerBuckets(self._expire_poll)
         self._polls: dict[Poll, None] = {}
         # Each pending poll is in one of the following.
@@ -117,8 +133,15 @@ class LongPolls:
         self._boards: dict[int, _OpenBoard] = {}
         self._lookups: dict[tuple[int, str], list[Poll]] = {}
         self._ready: collections.deque[tuple[Poll, BoardReader, int]] = collections.deque()
+        self._release_time = -math.inf
         self._batch_ids = itertools.count()
         self._counts = messages.CountBlends(0, {}, False)
+
+    def count_due_polls(self) -> int:
+        """Count those that were waiting at a recent close, and have no blend yet."""
+        if time.monotonic() > self._release_time + _MAX_DUE_SECONDS:
+            return 0
+        return len(self._ready) + sum(len(board.due_rows) for board in self._boards.values())
 
     def start_poll(self, poll: Poll, *, is_trusted: bool) -> None:
         """With `is_trusted`, the token is probably valid, so its refusal is not urgent."""
@@ -145,6 +168,24 @@ class LongPolls:
         for poll in list(self._polls):
             self.fail_poll(poll, UnavailableError(reason))
 
+    def await_own_blends(self, items: Sequence[tuple[str, Callable[[], None]]]) -> None:
+        """Run the callback of each site once this node need not compute its newest blend."""
+        number, name = self._status.open_round - 1, self._status.node_name
+        board, requested_ids = self._boards.get(number), []
+        rows = board.reader.find_rows([item[0] for item in items]) if board else np.empty(0, int)
+        is_missing = rows >= 0
+        if board:
+            is_missing[is_missing] = ~board.reader.mark_published(rows[is_missing])
+        for index, (site_id, callback) in enumerate(items):
+            is_own = self.owners.get_owner_name(site_id) == name
+            if board and is_own and is_missing[index] and rows[index] not in board.callbacks:
+                board.callbacks[row := rows.item(index)], board.is_awaited[row] = callback, True
+                requested_ids.append(site_id)
+            else:
+                callback()
+        if requested_ids:
+            self._send_message(RequestBlends(number, requested_ids))
+
     def send_lazy_checks(self) -> None:
         """Call this several times a second."""
         polls, self._lazy_checks = self._lazy_checks, []
@@ -154,7 +195,7 @@ class LongPolls:
         polls, self._urgent_checks = self._urgent_checks, []
         self._send_checks(polls, is_lazy=False)
 
-    def handle_message(self, message: messages.StateMessage) -> None:
+    def handle_message(self, message: messages.PollMessage) -> None:
         match message:
             case messages.PollChecks():
                 self._apply_checks(message)
@@ -164,12 +205,11 @@ class LongPolls:
                 for poll in self._lookups.pop((request.round, request.site_id)):
                     if message.failure is not None:
                         self._handle_failure(poll, message.failure)
-                    else:
-                        poll.blend = message.outcome
-                        self._answer_poll(poll, message.outcome)
+                    elif message.outcome is not None:
+                        self._answer_poll(poll, encode_blend(message.outcome))
             case FailRequests() if board := self._boards.get(message.round):
                 for row in board.reader.find_rows(message.site_ids).tolist():
-                    for poll in board.polls.pop(row, ()):
+                    for poll in board.take_polls(row):
                         self._handle_failure(poll, message.failure)
             case messages.RefusePolls():
                 count = min(math.ceil(message.fraction * len(self._waiting)), message.max_count)
@@ -186,8 +226,10 @@ class LongPolls:
             (self._lazy_checks if is_lazy else self._urgent_checks).append(poll)
 
     def _send_checks(self, polls: list[Poll], *, is_lazy: bool) -> None:
-        for start in range(0, len(polls), _BATCH_SIZE):
-            batch = self._batches[batch_id := next(self._batch_ids)] = polls[start:][:_BATCH_SIZE]
+        for start in range(0, len(polls), MAX_BATCH_SIZE):
+            batch = self._batches[batch_id := next(self._batch_ids)] = polls[start:][
+                :MAX_BATCH_SIZE
+            ]
             items = [(p.authorization, p.site_id, p.checked is _UNCHECKED) for p in batch]
             self._send_message(
                 messages.CheckPolls(batch_id, is_lazy * self._status.open_round, items)
@@ -289,12 +331,13 @@ class LongPolls:
                 continue
             self._set_round(poll, number)
             if is_ready and is_immediate:
-                self._answer_poll(poll, reader.read_blend(row))
+                self._answer_poll(poll, reader.read_encoded_blend(row))
             elif is_ready:
                 self._queue_ready([poll], reader, row)
             else:
                 # A site whose requests keep timing out leaves no trail of ended polls.
-                board.polls[row] = [*(p for p in board.polls.get(row, ()) if p.is_pending), poll]
+                others = board.polls.get(row)
+                board.polls[row] = [*filter(_is_pending, others), poll] if others else [poll]
                 requested_ids.append(poll.site_id)
         if requested_ids:
             self._send_message(RequestBlends(number, requested_ids))
@@ -303,7 +346,8 @@ class LongPolls:
     def _apply_status(self, status: messages.DeliveryStatus) -> None:
         previous, self._status = self._status, status
         if status.nodes != previous.nodes:
-            self._owners.set_nodes(status.nodes)
+            self.owners.set_nodes(status.nodes)
+            self.serving_urls = frozenset(node.address.url for node in status.nodes)
         if status.open_round != previous.open_round:
             polls, self._lazy_checks = self._lazy_checks, []
             self._send_checks(polls, is_lazy=False)
@@ -314,7 +358,7 @@ class LongPolls:
                 self._boards[board_status.round] = old_boards.pop(board_status.round)
                 rows = board.reader.advance(board_status)
                 for row in rows[board.is_awaited[rows]].tolist():
-                    self._queue_ready(board.polls.pop(row, ()), board.reader, row)
+                    self._queue_ready(board.take_polls(row), board.reader, row)
             else:
                 try:
                     self._boards[board_status.round] = _OpenBoard(BoardReader(board_status))
@@ -323,8 +367,9 @@ class LongPolls:
                     if status.started_round != previous.started_round:
                         logger.info("cannot open board %d: %s", board_status.round, error)
         for board in old_boards.values():
-            for poll in itertools.chain.from_iterable(board.polls.values()):
-                self._queue_check(poll)
+            for row in board.polls | board.callbacks:
+                for poll in board.take_polls(row):
+                    self._queue_check(poll)
         if status.started_round != previous.started_round:
             self._release_polls(status.started_round)
 
@@ -336,6 +381,7 @@ class LongPolls:
             del self._waiting[poll]
         if board := self._boards.get(round_number):
             polls = self._await_board(board, polls)
+            board.due_rows, self._release_time = set(board.polls), time.monotonic()
         for poll in polls:
             self._queue_check(poll, is_lazy=board is not None and not poll.round)
 
@@ -346,12 +392,12 @@ class LongPolls:
             self._ready.append((poll, reader, row))
 
     def _send_ready_blends(self) -> None:
-        if len(self._ready) > _BATCH_SIZE:
+        if len(self._ready) > MAX_BATCH_SIZE:
             self._loop.call_soon(self._send_ready_blends)
-        for _ in range(min(len(self._ready), _BATCH_SIZE)):
+        for _ in range(min(len(self._ready), MAX_BATCH_SIZE)):
             poll, reader, row = self._ready.popleft()
             if poll.is_pending:
-                self._answer_poll(poll, reader.read_blend(row))
+                self._answer_poll(poll, reader.read_encoded_blend(row))
         if self._counts.has_backlog and not self._counts.sent_count:
             self._send_counts()
 
@@ -362,7 +408,7 @@ class LongPolls:
         else:
             self.fail_poll(poll, failure.create_error())
 
-    def _answer_poll(self, poll: Poll, blend: Blend | None) -> None:
+    def _answer_poll(self, poll: Poll, blend: bytes | None) -> None:
         # The token may have been revoked during the wait.
         if poll.checked.registry_version != self._status.registry_version:
             poll.blend = blend
@@ -370,16 +416,16 @@ class LongPolls:
         elif poll.is_pending:
             self._send_blend(poll, blend)
 
-    def _send_blend(self, poll: Poll, blend: Blend | None) -> None:
+    def _send_blend(self, poll: Poll, blend: bytes | None) -> None:
         self.end_poll(poll)
         if blend is not None:
             counts = self._counts
             if not counts.sent_count:
                 self._loop.call_soon(self._send_counts)
             counts.sent_count += 1
-            if blend.round >= poll.pending_round:
-                counts.awaited_counts[blend.round] = counts.awaited_counts.get(blend.round, 0) + 1
-        poll.send_blend(blend, self._owners.format_owners(poll.site_id))
+            if poll.round >= poll.pending_round:
+                counts.awaited_counts[poll.round] = counts.awaited_counts.get(poll.round, 0) + 1
+        poll.send_blend(blend, self.owners.format_owners(poll.site_id))
 
     def _send_counts(self) -> None:
         counts, has_backlog = self._counts, bool(self._ready)

@@ -1,4 +1,4 @@
-"""The messages about long polls between a front end and its state process.
+"""The messages about polls and the open round between a front end and its state process.
 
 They are never stored or sent to another node, so they have no format version.
 """
@@ -6,6 +6,7 @@ They are never stored or sent to another node, so they have no format version.
 import msgspec
 
 from protoblend.protocol.blends import Blend
+from protoblend.protocol.messages import CurrentRound
 from protoblend.rounds.board import BoardStatus
 from protoblend.rounds.messages import Call, FailRequests, FindBlend, RequestBlends
 from protoblend.rounds.owners import NodeProgress
@@ -47,6 +48,29 @@ class PollChecks(Call):
     results: list[SiteRounds | Failure]
 
 
+class CheckRoundRequests(Call):
+    """Answered by `RoundChecks`, after a read of the log that begins after this arrives."""
+
+    batch_id: int
+    # The Authorization header of each request for the open round.
+    authorizations: list[str]
+
+
+class RoundCaller(Call, gc=False):
+    # Into `RoundChecks.rounds`.
+    round_index: int
+    # Both are None for an operator's token.
+    site_id: str | None
+    highest_sequence: int | None
+
+
+class RoundChecks(Call):
+    batch_id: int
+    # The open round, once for each distinct `configuration`.
+    rounds: list[CurrentRound]
+    results: list[RoundCaller | Failure]
+
+
 class DeliveryStatus(Call):
     """From the state process, after each change."""
 
@@ -58,6 +82,8 @@ class DeliveryStatus(Call):
     started_round: int = 0
     boards: tuple[BoardStatus, ...] = ()
     nodes: tuple[NodeProgress, ...] = ()
+    # Of this node.
+    node_name: str = ""
 
 
 class FoundBlend(Call):
@@ -84,5 +110,6 @@ class CountBlends(Call):
     has_backlog: bool
 
 
-FrontEndMessage = CheckPolls | RequestBlends | FindBlend | CountBlends
-StateMessage = PollChecks | DeliveryStatus | FoundBlend | FailRequests | RefusePolls
+FrontEndMessage = CheckPolls | CheckRoundRequests | RequestBlends | FindBlend | CountBlends
+PollMessage = PollChecks | DeliveryStatus | FoundBlend | FailRequests | RefusePolls
+StateMessage = PollMessage | RoundChecks

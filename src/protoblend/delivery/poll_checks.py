@@ -1,26 +1,35 @@
-"""Checks batches of polls in the state process: their tokens, and their sites' latest rounds.
+"""Checks batches of polls, or of requests for the open round, in the state process.
 
-The answer follows a read of the log that began after every poll of the batch had arrived. So no
-site gets a version below one that any node had served before.
+The answer follows a read of the log that began after every request of the batch had arrived. So no
+site gets a version below one that any node had served before, and no revoked token gets an answer.
 """
 
 import time
+from collections.abc import Awaitable, Callable, Sequence
+
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.machine import ClusterState
-from protoblend.delivery.messages import CheckedState, CheckPolls, PollChecks, SiteRounds
+from protoblend.delivery import messages
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.site_settings import SiteConfiguration
 from protoblend.rounds.clock import RoundClock
 from protoblend.rounds.compute_client import ComputeClient
 from protoblend.serving.access.authentication import (
     Authenticator,
+    Credential,
     SiteCredential,
     create_token_error,
 )
 from protoblend.serving.ipc.messages import Failure
 
-# None if the token may be newer than the applied state.
-_Verdict = SiteCredential | Failure | None
+# For this long after the scheduled close, a request for the open round waits for the next one.
+_CLOSE_TIMEOUT_SECONDS = 0.5
+
+# As in `CheckPolls`. The site is None if the route takes any valid token.
+_Request = tuple[str, str | None, bool]
 
 
 class PollChecker:
@@ -44,50 +53,102 @@ class PollChecker:
             self._registry_version, self._registry_key = self._registry_version + 1, key
         return self._registry_version
 
-    async def check_polls(self, batch: CheckPolls) -> PollChecks:
+    async def check_polls(self, batch: messages.CheckPolls) -> messages.PollChecks:
         """The caller must send the result before its next `await`."""
-        follower, version = self._follower, self.get_registry_version()
-        # After a pause, even a refusal must not rest on a token that was revoked meanwhile.
-        is_stale = follower.is_stale
-        verdicts = [None if is_stale else self._authenticate(*poll) for poll in batch.polls]
-        refusals: list[SiteRounds | Failure] = [v for v in verdicts if isinstance(v, Failure)]
-        if len(refusals) == len(verdicts):
-            return PollChecks(batch.batch_id, CheckedState(), None, refusals)
-        try:
-            is_lazy = all(verdicts) and batch.lazy_round == follower.state.round
-            state = await follower.synchronize_blends(is_lazy)
-        except ProblemError as error:
-            failure = Failure.from_error(error)
-            refusals = [item if isinstance(item, Failure) else failure for item in verdicts]
-            return PollChecks(batch.batch_id, CheckedState(), None, refusals)
-        is_changed, results = version != self.get_registry_version(), list[SiteRounds | Failure]()
-        for verdict, (authorization, site_id, is_counted) in zip(
-            verdicts, batch.polls, strict=True
-        ):
-            if verdict is None or (is_changed and isinstance(verdict, SiteCredential)):
-                verdict = self._authenticate(authorization, site_id, is_counted and not verdict)
-            if isinstance(verdict, SiteCredential):
+        follower = self._follower
+
+        def synchronize(are_tokens_known: bool) -> Awaitable[ClusterState]:
+            is_lazy = are_tokens_known and batch.lazy_round == follower.state.round
+            return follower.synchronize_blends(is_lazy)
+
+        state, verdicts = await self._check_tokens(batch.polls, synchronize)
+        results = list[messages.SiteRounds | Failure]()
+        for verdict, (_, site_id, _) in zip(verdicts, batch.polls, strict=True):
+            if isinstance(verdict, Failure):
+                results.append(verdict)
+            elif state is not None:
                 has_receipt = bool(state.open_round.get_site_receipts(site_id))
-                results.append(SiteRounds(state.latest_rounds.get(site_id, 0), has_receipt))
-            else:
-                results.append(verdict or Failure.from_error(create_token_error()))
-        checked = CheckedState(
+                latest_round = state.latest_rounds.get(site_id, 0)
+                results.append(messages.SiteRounds(latest_round, has_receipt))
+        if state is None:
+            return messages.PollChecks(batch.batch_id, messages.CheckedState(), None, results)
+        checked = messages.CheckedState(
             state.round,
             state.oldest_upload_round,
             max(state.first_valid_round, state.first_restored_round),
             self._find_pending_round(state),
             self._registry_version,
         )
-        return PollChecks(batch.batch_id, checked, follower.failure, results)
+        return messages.PollChecks(batch.batch_id, checked, follower.failure, results)
 
-    def _authenticate(self, authorization: str, site_id: str, is_counted: bool) -> _Verdict:
+    async def check_round_requests(
+        self, batch: messages.CheckRoundRequests
+    ) -> messages.RoundChecks:
+        requests = [(authorization, None, True) for authorization in batch.authorizations]
+        state, verdicts = await self._check_tokens(requests, lambda _: self._read_open_round())
+        indexes: dict[SiteConfiguration | UnsetType, int] = {}
+        results = list[messages.RoundCaller | Failure]()
+        for verdict in verdicts:
+            if isinstance(verdict, Failure):
+                results.append(verdict)
+            elif isinstance(verdict, SiteCredential) and state is not None:
+                site_id = verdict.site_id
+                index = indexes.setdefault(state.get_site_configuration(site_id), len(indexes))
+                sequence = max(state.open_round.get_site_receipts(site_id), default=None)
+                results.append(messages.RoundCaller(index, site_id, sequence))
+            else:
+                index = indexes.setdefault(UNSET, len(indexes))
+                results.append(messages.RoundCaller(index, None, None))
+        if not indexes:
+            return messages.RoundChecks(batch.batch_id, [], results)
+        current = self._clock.get_current_round()
+        rounds = [replace(current, configuration=configuration) for configuration in indexes]
+        return messages.RoundChecks(batch.batch_id, rounds, results)
+
+    async def _read_open_round(self) -> ClusterState:
+        """A site cannot upload to a round whose close is being committed, and would back off."""
+        await self._follower.synchronize()
+        if 0 < (overdue_seconds := self._clock.get_overdue_seconds()) < _CLOSE_TIMEOUT_SECONDS:
+            await self._follower.round_signal.wait(_CLOSE_TIMEOUT_SECONDS - overdue_seconds)
+        return self._follower.state
+
+    async def _check_tokens(
+        self, requests: Sequence[_Request], synchronize: Callable[[bool], Awaitable[ClusterState]]
+    ) -> tuple[ClusterState | None, Sequence[Credential | Failure]]:
+        """Return the state, or None if every request is refused, and each request's verdict.
+
+        `synchronize` gets whether the applied state has decided every token.
+        """
+        version = self.get_registry_version()
+        # After a pause, even a refusal must not rest on a token that was revoked meanwhile.
+        is_stale = self._follower.is_stale
+        verdicts = [None if is_stale else self._authenticate(*request) for request in requests]
+        refusals = [verdict for verdict in verdicts if isinstance(verdict, Failure)]
+        if len(refusals) == len(verdicts):
+            return None, refusals
+        try:
+            state = await synchronize(all(verdicts))
+        except ProblemError as error:
+            failure = Failure.from_error(error)
+            return None, [item if isinstance(item, Failure) else failure for item in verdicts]
+        is_changed, results = version != self.get_registry_version(), list[Credential | Failure]()
+        for verdict, (authorization, site_id, is_counted) in zip(verdicts, requests, strict=True):
+            is_final = isinstance(verdict, Failure if is_changed else (Failure, SiteCredential))
+            if not is_final:
+                verdict = self._authenticate(authorization, site_id, is_counted and not verdict)
+            results.append(verdict or Failure.from_error(create_token_error()))
+        return state, results
+
+    def _authenticate(
+        self, authorization: str, site_id: str | None, is_counted: bool
+    ) -> Credential | Failure | None:
+        """Return None if the token may be newer than the applied state."""
         try:
             credential = self._authenticator.try_authenticate(authorization, is_counted=is_counted)
         except ProblemError as error:
             return Failure.from_error(error)
-        if credential is None or (
-            isinstance(credential, SiteCredential) and credential.site_id == site_id
-        ):
+        own_site_id = credential.site_id if isinstance(credential, SiteCredential) else None
+        if credential is None or site_id in (None, own_site_id):
             return credential
         detail = "this path needs the token of its own site"
         return Failure.from_error(ProblemError(ErrorCode.FORBIDDEN, detail))

@@ -34,6 +34,7 @@ _IDLE_SECONDS = 1.0
 class DeliveryRelay:
     def __init__(
         self,
+        node_name: str,
         follower: LogFollower,
         checker: PollChecker,
         compute: ComputeClient,
@@ -41,6 +42,7 @@ class DeliveryRelay:
         clock: RoundClock,
         metrics: Metrics,
     ) -> None:
+        self._node_name = node_name
         self._follower = follower
         self._checker = checker
         self._compute = compute
@@ -84,6 +86,7 @@ class DeliveryRelay:
             compute.started_round,
             compute.boards,
             tuple(node for _, node in sorted(self._owners.serving_nodes.items())),
+            self._node_name,
         )
         if status != self._status:
             self._status = status
@@ -113,6 +116,8 @@ class DeliveryRelay:
         match message:
             case messages.CheckPolls():
                 spawn_task(self._check_polls(channel, message))
+            case messages.CheckRoundRequests():
+                spawn_task(self._check_round_requests(channel, message))
             case RequestBlends():
                 # If the compute process ends, the next status withdraws the board.
                 spawn_task(self._compute.call_directly(message, type(None)))
@@ -131,6 +136,16 @@ class DeliveryRelay:
         checks = await self._checker.check_polls(batch)
         if checks.state.registry_version > self._status.registry_version:
             self.send_status()
+        self._send_checks(channel, checks)
+
+    async def _check_round_requests(
+        self, channel: _Channel, batch: messages.CheckRoundRequests
+    ) -> None:
+        self._send_checks(channel, await self._checker.check_round_requests(batch))
+
+    def _send_checks(
+        self, channel: _Channel, checks: messages.PollChecks | messages.RoundChecks
+    ) -> None:
         channel.send_message(checks)
         for result in checks.results:
             if isinstance(result, Failure):

@@ -9,6 +9,9 @@ from typing import Generic, TypeVar
 _Item = TypeVar("_Item")
 
 _TICK_SECONDS = 0.05
+# Long timeouts expire in larger groups, because a wakeup with cold caches costs several responses.
+_MIN_LONG_TIMEOUT_SECONDS = 10.0
+_TICKS_PER_LONG_TICK = 5
 
 
 class TimerBuckets(Generic[_Item]):
@@ -17,8 +20,10 @@ class TimerBuckets(Generic[_Item]):
         self._buckets: dict[int, tuple[asyncio.TimerHandle, dict[_Item, None]]] = {}
 
     def add_item(self, item: _Item, deadline: float) -> int:
-        """Expire `item` within one tick after the monotonic `deadline`. Return that tick."""
+        """Expire `item` in a tick soon after the monotonic `deadline`. Return that tick."""
         tick = math.ceil(deadline / _TICK_SECONDS)
+        if deadline - time.monotonic() > _MIN_LONG_TIMEOUT_SECONDS:
+            tick += -tick % _TICKS_PER_LONG_TICK
         if tick not in self._buckets:
             seconds = tick * _TICK_SECONDS - time.monotonic()
             timer = asyncio.get_running_loop().call_later(seconds, self._expire_bucket, tick)

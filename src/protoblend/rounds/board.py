@@ -17,16 +17,19 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from protoblend.protocol.blends import Blend, FleetDeviations
+from protoblend.protocol.blends import Blend, FleetDeviations, decode_blend
 
 Rows = NDArray[np.intp]
 Entries = NDArray[np.int64]
 
-# The columns of an entry. Many blends share one copy of their fleet deviations.
-_ROW, _OFFSET, _SIZE, _DEVIATIONS_OFFSET, _DEVIATIONS_SIZE = _COLUMNS = range(5)
+# The columns of an entry. Many blends share one copy of their encoded fleet deviations, which
+# belongs at the index `_SPLIT` of the encoded blend.
+_ROW, _OFFSET, _SIZE, _SPLIT, _DEVIATIONS_OFFSET, _DEVIATIONS_SIZE = _COLUMNS = range(6)
 _INTEGER_SIZE_BYTES = 8
 _CACHED_DEVIATIONS_COUNT = 64
-_decode_blend = msgspec.msgpack.Decoder(Blend).decode
+# Stands for the fleet deviations while a blend is encoded. No site knows it, so no blend has it.
+_PLACEHOLDER = os.urandom(16)
+_RAW_PLACEHOLDER = msgspec.Raw(_PLACEHOLDER)
 
 
 class BoardStatus(msgspec.Struct, frozen=True):
@@ -65,7 +68,7 @@ class BoardReader:
             table, f"S{status.site_id_size_bytes}", count, integers.nbytes
         )
         self._read_deviations = functools.lru_cache(_CACHED_DEVIATIONS_COUNT)(
-            functools.partial(_read_deviations, self._descriptor)
+            functools.partial(os.pread, self._descriptor)
         )
 
     def find_rows(self, site_ids: Sequence[str]) -> Rows:
@@ -87,13 +90,20 @@ class BoardReader:
         start, self.status = self.status.published_count, status
         return self._entries[start : status.published_count, _ROW]
 
+    def read_encoded_blend(self, row: int) -> bytes:
+        """Return the blend in MessagePack, as a site gets it. `row` must be published."""
+        entry = self._entries[self._positions.item(row) - 1].tolist()
+        _, offset, size_bytes, split, deviations_offset, deviations_size_bytes = entry
+        # A mapping would cost each of the front ends a page fault for each blend.
+        content = os.pread(self._descriptor, size_bytes, offset)
+        if not deviations_size_bytes:
+            return content
+        deviations = self._read_deviations(deviations_size_bytes, deviations_offset)
+        return b"".join((content[:split], deviations, content[split:]))
+
     def read_blend(self, row: int) -> Blend:
         """`row` must be published."""
-        _, offset, size_bytes, *deviations = self._entries[self._positions[row] - 1].tolist()
-        blend = _decode_blend(_read_bytes(self._descriptor, offset, size_bytes))
-        if not any(deviations):
-            return blend
-        return replace(blend, fleet_deviations=self._read_deviations(*deviations))
+        return decode_blend(self.read_encoded_blend(row))
 
     def find_blend(self, site_id: str) -> Blend | None:
         rows = self.find_rows([site_id])
@@ -119,15 +129,22 @@ class Board(BoardReader):
     def write_blends(self, blends: Sequence[Blend]) -> Entries:
         """Return the argument of `publish_entries`. Thread-safe. Raises `OSError`."""
         entries = np.empty((len(blends), len(_COLUMNS)), np.int64)
-        content, ends = bytearray(), [0]
+        content, ends, splits = bytearray(), [0], []
         encode_into = msgspec.msgpack.Encoder().encode_into
         for blend in blends:
-            encode_into(replace(blend, fleet_deviations=None), content, -1)
+            if blend.fleet_deviations is None:
+                encode_into(blend, content, -1)
+                splits.append(0)
+            else:
+                encode_into(replace(blend, fleet_deviations=_RAW_PLACEHOLDER), content, -1)
+                index = content.rindex(_PLACEHOLDER, ends[-1])
+                del content[index : index + len(_PLACEHOLDER)]
+                splits.append(index - ends[-1])
             ends.append(len(content))
         locations = [self._write_deviations(blend.fleet_deviations) for blend in blends]
         entries[:, _ROW] = self.find_rows([blend.site_id for blend in blends])
         entries[:, _OFFSET] = np.add(ends[:-1], self._append_bytes(content))
-        entries[:, _SIZE] = np.diff(ends)
+        entries[:, _SIZE], entries[:, _SPLIT] = np.diff(ends), splits
         entries[:, _DEVIATIONS_OFFSET:] = np.reshape(locations, (-1, 2))
         return entries
 
@@ -160,13 +177,3 @@ class Board(BoardReader):
         if os.pwrite(self._descriptor, content, offset) != len(content):
             raise OSError(f"no memory is left for the blends of round {self.status.round}")
         return offset
-
-
-def _read_bytes(descriptor: int, offset: int, size_bytes: int) -> bytearray:
-    """A mapping would cost each of the front ends a page fault for each blend."""
-    os.preadv(descriptor, [content := bytearray(size_bytes)], offset)
-    return content
-
-
-def _read_deviations(descriptor: int, offset: int, size_bytes: int) -> FleetDeviations:
-    return msgspec.msgpack.decode(_read_bytes(descriptor, offset, size_bytes), type=FleetDeviations)

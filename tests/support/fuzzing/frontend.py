@@ -62,7 +62,7 @@ class AcceptingState:
 
     def __init__(self):
         self.is_accepted = False
-        self.channel, self.fetches = Mock(), Mock()
+        self.channel, self.rounds = Mock(), Mock(watches=self)
 
     def admit_request(self):
         pass
@@ -71,6 +71,9 @@ class AcceptingState:
         assert min(after + 1, wait_seconds, receipt_round) >= 0
         self.is_accepted = True
         request.send_response(204, {})
+
+    def hold_request(self, request, url, wait_seconds):
+        self.start_poll(request, url, 0, wait_seconds, 0)
 
     def run_step(self, request, step, *arguments):
         step(*arguments)

@@ -15,7 +15,7 @@ import pytest
 from protoblend.delivery import long_poll, messages
 from protoblend.delivery.poll_checks import PollChecker
 from protoblend.delivery.relay import DeliveryRelay
-from protoblend.protocol.blends import Blend
+from protoblend.protocol.blends import Blend, decode_blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.rounds.board import Board
 from protoblend.rounds.messages import ComputeStatus, FailRequests
@@ -29,7 +29,7 @@ from tests.support.cluster import wait_until
 
 class RecordedPoll(long_poll.Poll):
     def send_blend(self, blend, owners):
-        self.replies.append(blend and blend.round)
+        self.replies.append(blend and decode_blend(blend).round)
 
     def send_error(self, error):
         self.replies.append(error.code)
@@ -60,8 +60,9 @@ class Node:
         # By site: a round, None for 204, or an error code.
         self._replies = collections.defaultdict(list)
         self.metrics, self.clock = Mock(), Mock(get_seconds_since_close=lambda _: 2.0)
+        self.owners = Owners()
         checker = PollChecker(self, self, self.clock, self)
-        self.relay = DeliveryRelay(self, checker, self, Owners(), self.clock, self.metrics)
+        self.relay = DeliveryRelay("n", self, checker, self, self.owners, self.clock, self.metrics)
         self.channel = Channel(messages.StateMessage, lambda item: self.polls.handle_message(item))
         self.polls = long_poll.LongPolls(self.channel.send_message)
 
@@ -318,6 +319,22 @@ async def test_the_retry_of_a_fetch_gets_the_blend_that_its_first_attempt_began(
     node.finish_blends(1, "a")
     await run_iterations()
     assert node.replies == {"a": [1]}
+
+
+@with_boards
+async def test_only_polls_from_before_the_close_are_due(node):
+    for site_id in "abc":
+        node.start_poll(site_id)
+    await run_iterations()
+    node.close_round("abd")
+    node.start_poll("d")
+    counts = []
+    for site_id in "ab":
+        await run_iterations()
+        counts.append(node.polls.count_due_polls())
+        node.finish_blends(1, site_id)
+    await run_iterations()
+    assert [*counts, node.polls.count_due_polls()] == [2, 1, 0]
 
 
 @with_boards

@@ -12,12 +12,10 @@ from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote
 
-from protoblend.delivery.held_requests import NodeWatches
 from protoblend.ingest import upload_content
 from protoblend.ingest.admission import UploadAdmission
-from protoblend.node.frontend.blend_api import BlendApi, create_owner_headers
+from protoblend.node.frontend.blend_api import BlendApi
 from protoblend.node.frontend.state_client import StateClient
-from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
@@ -30,6 +28,8 @@ from protoblend.serving.http.site_operations import BLEND_PATH, ROUND_PATH, UPLO
 from protoblend.serving.ipc import messages
 
 _UPLOADS_PER_EXCHANGE = 32
+# A whole fleet sends few distinct queries.
+_CACHED_QUERY_COUNT = 128
 
 
 class _UploadKey(NamedTuple):
@@ -43,12 +43,11 @@ class SiteApi:
         self._state = state
         self._admission = admission
         self._upload_counter = itertools.count(1)
-        self._watches = NodeWatches()
         self._blends = blends
         handlers: dict[str, dict[bytes, Callable[..., None]]] = {
-            UPLOAD_PATH: {b"PUT": self._put_upload, b"GET": self._get_receipt},
-            BLEND_PATH: {b"GET": self._get_blend},
             ROUND_PATH: {b"GET": self._get_current_round},
+            BLEND_PATH: {b"GET": self._get_blend},
+            UPLOAD_PATH: {b"PUT": self._put_upload, b"GET": self._get_receipt},
         }
         self._routes = [
             (re.compile(re.sub(r"{\w+}", "([^/]+)", path)), methods | {b"HEAD": methods[b"GET"]})
@@ -75,39 +74,19 @@ class SiteApi:
 
     def release_held_requests(self) -> None:
         """Call this once in each status interval."""
-        status = self._state.status
-        is_serving = not (status.is_draining or self._state.is_unresponsive)
-        self._watches.release_requests(status.computing_urls if is_serving else ())
         self._blends.maintain_polls()
 
     def _get_current_round(self, request: Request) -> None:
-        def send_round(reply: messages.RoundReply) -> None:
-            headers = {} if reply.owners is None else create_owner_headers(reply.owners)
-            if reply.highest_sequence is not None:
-                headers[HIGHEST_SEQUENCE_HEADER] = str(reply.highest_sequence)
-            headers[DELTA_UPLOADS_HEADER] = "1"
-            _send_message(request, 200, headers, reply.current_round)
-
-        def request_round() -> None:
-            self._state.send_call(request, None, messages.GetRound(), send_round)
-
-        parameters = _parse_query(request)
         try:
-            wait_seconds = inputs.parse_wait(parameters.get("wait", "0"))
+            url, wait_seconds = _parse_watch_query(request.query)
         except ProblemError as error:
             self._refuse_request(request, None, error)
         else:
-            url = parameters.get("watch", "")
-            self._watches.hold_request(request, url, wait_seconds, request_round)
+            self._blends.rounds.watches.hold_request(request, url, wait_seconds)
 
     def _get_blend(self, request: Request, site_id: str) -> None:
-        parameters = _parse_query(request)
         try:
-            after = inputs.parse_integer("after", parameters.get("after", "0"), minimum=-1)
-            wait_seconds = inputs.parse_wait(parameters.get("wait", "0"))
-            receipt_round = inputs.parse_integer(
-                "receipt_round", parameters.get("receipt_round", "0")
-            )
+            after, wait_seconds, receipt_round = _parse_poll_query(request.query)
         except ProblemError as error:
             self._refuse_request(request, site_id, error)
         else:
@@ -225,9 +204,25 @@ class SiteApi:
         self._state.send_call(request, site_id, query, lambda reply: None)
 
 
-def _parse_query(request: Request) -> dict[str, str]:
+@functools.lru_cache(_CACHED_QUERY_COUNT)
+def _parse_watch_query(query: str) -> tuple[str, float]:
+    parameters = _parse_query(query)
+    return parameters.get("watch", ""), inputs.parse_wait(parameters.get("wait", "0"))
+
+
+@functools.lru_cache(_CACHED_QUERY_COUNT)
+def _parse_poll_query(query: str) -> tuple[int, float, int]:
+    parameters = _parse_query(query)
+    return (
+        inputs.parse_integer("after", parameters.get("after", "0"), minimum=-1),
+        inputs.parse_wait(parameters.get("wait", "0")),
+        inputs.parse_integer("receipt_round", parameters.get("receipt_round", "0")),
+    )
+
+
+def _parse_query(query: str) -> dict[str, str]:
     """The first of a repeated parameter counts."""
-    return dict(reversed(parse_qsl(request.query, keep_blank_values=True)))
+    return dict(reversed(parse_qsl(query, keep_blank_values=True)))
 
 
 def _send_receipt(request: Request, key: _UploadKey, reply: messages.ReceiptReply) -> None:

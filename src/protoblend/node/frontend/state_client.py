@@ -16,7 +16,8 @@ from protoblend.serving.ipc.channel import Channel
 
 logger = logging.getLogger(__name__)
 
-_CALL_TIMEOUT_SECONDS = 8.0
+CALL_TIMEOUT_SECONDS = 8.0
+CALL_TIMEOUT_REASON = f"the request took over {CALL_TIMEOUT_SECONDS:g} s; resend it"
 # After this long, the other nodes have taken over this node's shards.
 _UNRESPONSIVE_SECONDS = 3.0
 # The status may be out of date, so a few requests reach a state process that is catching up.
@@ -81,7 +82,7 @@ class StateClient:
         """
         call_id = next(self._call_ids)
         self._calls[call_id] = _PendingCall(request, handle_reply, on_end)
-        self._deadlines[call_id] = time.monotonic() + _CALL_TIMEOUT_SECONDS
+        self._deadlines[call_id] = time.monotonic() + CALL_TIMEOUT_SECONDS
         request.on_abort = functools.partial(self._cancel_call, call_id)
         authorization, is_first = request.get_header(b"authorization"), request.call_count == 0
         request.call_count += 1
@@ -133,7 +134,7 @@ class StateClient:
         else:
             expired = itertools.takewhile(lambda item: item[1] < now, self._deadlines.items())
             call_ids = [call_id for call_id, _ in expired]
-            detail = f"the request took over {_CALL_TIMEOUT_SECONDS:g} s; resend it"
+            detail = CALL_TIMEOUT_REASON
         for call_id in call_ids:
             self.fail_call(call_id, UnavailableError(detail))
 

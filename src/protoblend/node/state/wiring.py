@@ -235,8 +235,9 @@ def _create_site_service(
     batcher = UploadBatcher(follower, replication.replicator, lambda: len(owners.serving_nodes) - 1)
     ingest = Ingest(follower, replication.archive, replication.reader, batcher, clock, metrics)
     checker = PollChecker(follower, authenticator, clock, rounds.compute)
-    delivery = DeliveryRelay(follower, checker, rounds.compute, owners, clock, metrics)
-    dispatcher = Dispatcher(authenticator, follower, clock, owners, ingest)
+    name = bundle.config.node.name
+    delivery = DeliveryRelay(name, follower, checker, rounds.compute, owners, clock, metrics)
+    dispatcher = Dispatcher(authenticator, follower, ingest)
     front_ends = FrontEndPool(bundle, dispatcher.handle_call, delivery, metrics)
     lifecycle = SiteLifecycle(
         front_ends,

@@ -7,26 +7,26 @@ from unittest import mock
 import pytest
 
 from protoblend.control.state.commands import CloseRound
-from protoblend.node.state.dispatcher import Dispatcher
-from protoblend.serving.calls import SiteCall
-from protoblend.serving.ipc import messages
+from protoblend.delivery.messages import CheckRoundRequests
+from protoblend.delivery.poll_checks import PollChecker
+from protoblend.protocol.messages import CurrentRound
 from tests.support.scripted import ScriptedCluster
 
 
 def request_round(follower, overdue_seconds):
     clock = SimpleNamespace(
-        get_overdue_seconds=lambda: overdue_seconds, get_current_round=lambda: follower.state.round
+        get_overdue_seconds=lambda: overdue_seconds,
+        get_current_round=lambda: CurrentRound(follower.state.round, 0.0, 0.0),
     )
-    future = asyncio.get_running_loop().create_future()
-    caller = SimpleNamespace(send_reply=lambda _, reply: future.set_result(reply.current_round))
-    dispatcher = Dispatcher(mock.Mock(), follower, clock, None, None)
-    dispatcher.handle_call(
-        SiteCall(caller, 0, ""), messages.Call(0, "", None, True, messages.GetRound())
-    )
-    return future
+
+    async def get_round():
+        checker = PollChecker(follower, mock.Mock(), clock, None)
+        return (await checker.check_round_requests(CheckRoundRequests(0, [""]))).rounds[0].round
+
+    return asyncio.create_task(get_round())
 
 
-@mock.patch("protoblend.node.state.dispatcher._CLOSE_TIMEOUT_SECONDS", 3600)
+@mock.patch("protoblend.delivery.poll_checks._CLOSE_TIMEOUT_SECONDS", 3600)
 async def test_a_request_during_the_close_gets_the_next_round(tmp_path):
     async with ScriptedCluster(tmp_path) as cluster:
         follower = cluster.nodes["a"].follower
