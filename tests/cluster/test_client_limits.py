@@ -19,16 +19,19 @@ from tests.support.cluster import find_children
 MAX_FILE_COUNT = 600
 
 
-@pytest.fixture(scope="module")
-def api(start_module_cluster):
-    local = start_module_cluster(1, node_options={"front_end_count": 1})
+def limit_descriptors(local):
     node_pid = local.get_pid("node1")
     resource.prlimit(node_pid, resource.RLIMIT_NOFILE, (MAX_FILE_COUNT, MAX_FILE_COUNT))
-    # Its replacement inherits the limit.
-    (front_end_pid,) = find_children(node_pid, "frontend")
-    os.kill(front_end_pid, signal.SIGKILL)
+    # Their replacements inherit the limit.
+    for front_end_pid in find_children(node_pid, "frontend"):
+        os.kill(front_end_pid, signal.SIGKILL)
     local.wait_until_ready()
     return ApiClient(local.cluster)
+
+
+@pytest.fixture(scope="module")
+def api(start_module_cluster):
+    return limit_descriptors(start_module_cluster(1, node_options={"front_end_count": 1}))
 
 
 def open_socket(api):
@@ -45,6 +48,27 @@ def get_status(stream, token="", path="/v1/rounds/current"):
         f"HEAD {path} HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
     )
     return int(stream.recv(4096).split()[1])
+
+
+def test_a_node_starts_the_front_ends_that_its_connections_need(start_cluster):
+    local, cores = start_cluster(1, start=False), os.sched_getaffinity(0)
+    config_path = local.cluster.get_bundle_directory("node1") / "node.toml"
+    config_path.write_text(config_path.read_text().replace("front_end_count = 1\n", ""))
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, [min(cores)])
+        local.start()
+    local.wait_until_ready()
+    assert len(find_children(local.get_pid("node1"), "frontend")) == 1
+    api = limit_descriptors(local)
+    api.change_sites([f"site-{index}" for index in range(MAX_FILE_COUNT + 100)])
+    with contextlib.ExitStack() as stack:
+        streams = {}
+        for token in api.tokens.values():
+            streams[token] = stack.enter_context(open_stream(api))
+            assert get_status(streams[token], token) == 200
+        assert {get_status(stream, token) for token, stream in streams.items()} == {200}
+        assert len(find_children(local.get_pid("node1"), "frontend")) == 2
 
 
 @pytest.mark.parametrize("stage", ["handshake", "anonymous", "authenticated"])

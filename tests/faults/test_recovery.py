@@ -50,7 +50,7 @@ async def test_fleet_reconnects_after_every_node_restarts(
         await load.wait_for_full_round()
         for injector in cluster.injectors.values():
             injector.set_faults()
-    assert not handshake_seconds or count_connections(cluster, cluster.names)["deferred"] > 0
+    assert not handshake_seconds or count_connections(cluster, cluster.names)["shed"] > 0
 
 
 @pytest.mark.parametrize("worker_disks", create_matrix(("kept", "emptied")))

@@ -89,7 +89,7 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     etcd_election_timeout_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=30)] = 0.6
     # 0 means one for each available core.
     compute_thread_count: Annotated[int, msgspec.Meta(ge=0, le=1024)] = 0
-    # Processes that hold site connections. By default one for each available core, up to 8.
+    # Processes that hold site connections. By default one for each core, and more as they fill.
     front_end_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | msgspec.UnsetType = msgspec.UNSET
     # The node stores no upload while its disk has less free space than this.
     min_free_disk_bytes: Annotated[int, msgspec.Meta(ge=0)] = 512 << 20

@@ -5,10 +5,10 @@ It holds site connections and no cluster state, so losing it costs its clients o
 
 import asyncio
 import contextlib
-import functools
 import gc
 import socket
 import time
+from collections.abc import Iterable
 
 from protoblend.config.key_pairs import load_public_key_pair
 from protoblend.config.node import ConfigError, NodeBundle
@@ -18,9 +18,10 @@ from protoblend.node.frontend.forwarding import Forwarder
 from protoblend.node.frontend.site_api import SiteApi
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.node.logs import configure_logging
-from protoblend.serving.http.client_limits import ClientLimits
+from protoblend.serving.http.client_limits import ClientLimits, Connection
 from protoblend.serving.http.connection import HttpConnection, Request
 from protoblend.serving.http.listener import Listener, get_max_connection_count
+from protoblend.serving.http.poller import SocketPoller
 from protoblend.serving.http.tls_transport import TlsTransport, allow_half_close
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.supervisor import run_child
@@ -28,14 +29,20 @@ from protoblend.serving.ipc.supervisor import run_child
 # Sites must not starve replication, the close or the kernel.
 _NICENESS = 8
 _MAINTENANCE_INTERVAL_SECONDS = 2.0
+_IDLE_SCAN_INTERVAL_SECONDS = 60.0
 # With fewer free descriptors, each new connection replaces one of the client that has the most.
 _SPARE_CONNECTION_COUNT = 256
 # A front end with this much more than its share of the connections accepts only those that the
 # others have left for a moment.
 _MAX_CONNECTION_SHARE = 1.1
 _ACCEPT_DELAY_SECONDS = 0.002
+# In case the front ends that should accept are paused or full.
+_RESERVE_ACCEPT_DELAY_SECONDS = 0.5
 # Leaves handshakes a tenth of the process's time at most.
-_OVERLOADED_ACCEPT_DELAY_SECONDS = 0.05
+_FLOODED_HANDSHAKE_DELAY_SECONDS = 0.05
+# The poller's interval grows from zero to its maximum over this range of connection counts.
+_MIN_BATCHED_CONNECTION_COUNT, _MAX_BATCHED_CONNECTION_COUNT = 2048, 10_240
+_MAX_POLLER_INTERVAL_SECONDS = 0.05
 
 
 class FrontEndServer:
@@ -51,9 +58,11 @@ class FrontEndServer:
         self._forwarder = Forwarder(self._state, settings.api_socket_name)
         allow_half_close(self._tls.context)
         self._limits = ClientLimits(get_max_connection_count() - _SPARE_CONNECTION_COUNT)
+        self._poller = SocketPoller()
         self._listener = Listener(
             socket.socket(fileno=settings.listener_descriptor),
             self._start_connection,
+            self._poller,
             uses_tls=True,
         )
 
@@ -62,7 +71,7 @@ class FrontEndServer:
         channel = self._state.channel
         await self._blends.channel.connect(self._poll_connection)
         await channel.connect(connection)
-        maintenance_time = 0.0
+        maintenance_time = scan_time = 0.0
         while not (channel.closed.done() or self._blends.channel.closed.done()):
             await asyncio.wait([channel.closed], timeout=messages.STATUS_INTERVAL_SECONDS)
             self._state.expire_calls()
@@ -71,15 +80,17 @@ class FrontEndServer:
             self._limits.limit_buffers()
             if (now := time.monotonic()) > maintenance_time:
                 maintenance_time = now + _MAINTENANCE_INTERVAL_SECONDS
-                self._close_stalled_connections(now)
+                _enforce_timeouts(self._limits.timed_connections, now)
                 self._reload_certificate()
+            if now > scan_time:
+                scan_time = now + _IDLE_SCAN_INTERVAL_SECONDS
+                _enforce_timeouts(self._connections, now)
 
     def _start_connection(self, accepted: socket.socket) -> None:
         # A poll takes several messages, each of which would wait for an iteration's handshakes.
         self._blends.exchange_messages()
         connection = HttpConnection(self._handle_request, self._connections, self._limits)
-        on_close = functools.partial(self._limits.remove_connection, connection)
-        transport = TlsTransport(lambda: connection, self._tls.context, accepted, on_close)
+        transport = TlsTransport(connection, self._tls.context, self._poller, accepted)
         if not transport.is_closing():
             connection.attach_transport(transport)
             self._limits.add_connection(connection)
@@ -106,7 +117,7 @@ class FrontEndServer:
             for connection in list(self._connections):
                 connection.drain()
         else:
-            self._listener.delay_seconds = self._choose_accept_delay(status)
+            self._set_delays(status)
         if status.key_version != self._key_version:
             self._key_version = status.key_version
             self._reload_certificate()
@@ -114,15 +125,27 @@ class FrontEndServer:
             len(self._connections), self._key_version, self._listener.take_counts()
         )
 
-    def _choose_accept_delay(self, status: messages.Status) -> float:
-        if self._admission.is_flooded:
-            return _OVERLOADED_ACCEPT_DELAY_SECONDS
-        max_count = _MAX_CONNECTION_SHARE * status.mean_connection_count + 2
-        return _ACCEPT_DELAY_SECONDS if len(self._connections) > max_count else 0.0
+    def _set_delays(self, status: messages.Status) -> None:
+        listener, count = self._listener, len(self._connections)
+        is_above_share = count > _MAX_CONNECTION_SHARE * status.mean_connection_count + 2
+        if not status.is_accepting:
+            listener.accept_delay_seconds = _RESERVE_ACCEPT_DELAY_SECONDS
+        elif is_above_share and not status.overload_seconds:
+            listener.accept_delay_seconds = _ACCEPT_DELAY_SECONDS
+        else:
+            listener.accept_delay_seconds = 0.0
+        is_flooded = self._admission.is_flooded
+        listener.handshake_delay_seconds = is_flooded * _FLOODED_HANDSHAKE_DELAY_SECONDS
+        listener.overload_seconds = status.overload_seconds
+        fraction = (count - _MIN_BATCHED_CONNECTION_COUNT) / (
+            _MAX_BATCHED_CONNECTION_COUNT - _MIN_BATCHED_CONNECTION_COUNT
+        )
+        self._poller.interval_seconds = min(max(fraction, 0), 1) * _MAX_POLLER_INTERVAL_SECONDS
 
-    def _close_stalled_connections(self, now: float) -> None:
-        for connection in list(self._connections):
-            connection.enforce_timeouts(now)
+
+def _enforce_timeouts(connections: Iterable[Connection], now: float) -> None:
+    for connection in list(connections):
+        connection.enforce_timeouts(now)
 
 
 async def _serve_sites(

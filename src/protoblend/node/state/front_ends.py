@@ -1,8 +1,14 @@
-"""Starts the front ends, passes on their calls, and replaces one that exits or hangs."""
+"""Starts the front ends, passes on their calls, and replaces one that exits or hangs.
+
+A front end holds as many connections as its descriptor limit allows. So a large fleet needs more of
+them than the node has cores, and only the emptiest accept. See journal/front-end-cost.md.
+"""
 
 import asyncio
+import math
 import os
 import secrets
+import time
 from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn
 
@@ -15,7 +21,11 @@ from protoblend.protocol.rounds import RoundRecord
 from protoblend.runtime.cpus import get_cpu_count
 from protoblend.runtime.tasks import run_periodically
 from protoblend.serving.calls import SiteCall
-from protoblend.serving.http.listener import bind_socket, choose_listen_host
+from protoblend.serving.http.listener import (
+    bind_socket,
+    choose_listen_host,
+    get_max_connection_count,
+)
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.channel import Channel
 from protoblend.serving.ipc.supervisor import (
@@ -31,12 +41,23 @@ STOPPING_REASON = "this node is stopping"
 # The state process saturates before this many front ends do.
 _MAX_DEFAULT_COUNT = 8
 _MAX_DEFAULT_COUNT_ON_SHARED_HOST = 4
+_MAX_COUNT = 256
+# Of the descriptor limit. The rest takes the connections that arrive while a front end starts.
+_FULL_FRACTION = 0.85
+# Clients without a token cannot make a node start more front ends than this number needs.
+_MAX_CONNECTIONS_PER_SITE = 2
+# So that a paused front end delays no connection.
+_MIN_ACCEPTING_COUNT = 2
+# A front end keeps accepting until it has this many more connections than another.
+_ACCEPTING_STEP_COUNT = 1024
+# An overload ends after this long without a deferred handshake.
+_OVERLOAD_TIMEOUT_SECONDS = 5.0
 
 CallHandler = Callable[[SiteCall, messages.Call], None]
 
 
 def choose_front_end_count(config: NodeConfig) -> int:
-    """Return `front_end_count`, or by default one for each core that this node has to itself."""
+    """Return `front_end_count`, or initially one for each core that this node has to itself."""
     if config.front_end_count is not msgspec.UNSET:
         return config.front_end_count
     count = min(get_cpu_count(), _MAX_DEFAULT_COUNT)
@@ -64,9 +85,14 @@ class FrontEnd:
         )
         # None until the process serves.
         self.report: messages.FrontEndReport | None = None
+        self.deferral_time = -math.inf
         self._handle_call = handle_call
         self._metrics = metrics
         self._calls: dict[int, SiteCall] = {}
+
+    @property
+    def connection_count(self) -> int:
+        return self.report.connection_count if self.report else 0
 
     def send_status(self, status: messages.Status) -> None:
         """Also kills the process if it has left too many statuses unanswered."""
@@ -95,6 +121,8 @@ class FrontEnd:
                 self._calls.pop(message.call_id).end()
         else:
             self.report = message
+            if "deferred" in message.new_connection_counts:
+                self.deferral_time = time.monotonic()
             for outcome, count in message.new_connection_counts.items():
                 self._metrics.connections.labels(outcome).inc(count)
             for code, count in message.refusal_counts.items():
@@ -114,7 +142,10 @@ class FrontEndPool:
         self._is_draining = False
         self._key_version = 0
         self._bundle = bundle
-        self._count = choose_front_end_count(bundle.config)
+        self._initial_count = self._count = choose_front_end_count(bundle.config)
+        self._has_grown = asyncio.Event()
+        self._accepting_count = max(get_cpu_count(), _MIN_ACCEPTING_COUNT)
+        self._overload_start_time = time.monotonic()
         self._handle_call = handle_call
         self._metrics = metrics
         self._delivery = delivery
@@ -122,12 +153,10 @@ class FrontEndPool:
         metrics.registry.register(NodeProcessCollector(list_child_pids))
 
     async def start(self) -> list[Coroutine[Any, Any, NoReturn]]:
-        """Bind the public port, and return a loop for each front end. Raises `ConfigError`."""
+        """Bind the public port, and return the loops to run. Raises `ConfigError`."""
         config = self._bundle.config
         self._listener = await bind_socket(await choose_listen_host(config), config.node.port)
-        return [
-            run_periodically(self._run_front_end, RESTART_DELAY_SECONDS) for _ in range(self._count)
-        ]
+        return [self._run_front_ends()]
 
     def get_unready_reason(self) -> str | None:
         if self._is_draining:
@@ -144,7 +173,7 @@ class FrontEndPool:
         return bool(processes) and all(process.is_runnable() for process in processes)
 
     def count_connections(self) -> int:
-        return sum(each.report.connection_count for each in self._front_ends if each.report)
+        return sum(front_end.connection_count for front_end in self._front_ends)
 
     def send_statuses(
         self,
@@ -152,23 +181,28 @@ class FrontEndPool:
         unavailable_reason: str | None,
         computing_urls: frozenset[str],
         *,
+        site_count: int,
         is_outage_shared: bool,
         is_cut_off: bool,
     ) -> None:
         """`record` is that of the open round, if it is known."""
+        self._add_front_ends(site_count)
+        accepting = self._choose_accepting_front_ends()
         status = messages.Status(
             record.round if record else -1,
             record.algorithm_version if record else 0,
             unavailable_reason,
             self._is_draining,
-            self.count_connections() / max(len(self.list_pids()), 1),
+            sum(each.connection_count for each in accepting) / max(len(accepting), 1),
             is_outage_shared,
             computing_urls,
             key_version=self._key_version,
             is_cut_off=is_cut_off,
+            overload_seconds=self._measure_overload_seconds(),
         )
         for front_end in self._front_ends:
-            front_end.send_status(status)
+            is_accepting = front_end in accepting or not front_end.report
+            front_end.send_status(msgspec.structs.replace(status, is_accepting=is_accepting))
 
     async def reload_key_pair(self) -> None:
         """Return when every front end that serves shows the bundle's new certificate."""
@@ -182,6 +216,40 @@ class FrontEndPool:
         """From the next status on, refuse new connections and close each one once it is idle."""
         self._is_draining = True
         self._listener.close()
+
+    def _add_front_ends(self, site_count: int) -> None:
+        """Keep the initial number of front ends that are not full, unless the count is set."""
+        if self._bundle.config.front_end_count is not msgspec.UNSET:
+            return
+        capacity = _FULL_FRACTION * get_max_connection_count()
+        full_count = sum(each.connection_count >= capacity for each in self._front_ends)
+        max_full_count = math.ceil(_MAX_CONNECTIONS_PER_SITE * site_count / capacity)
+        count = min(self._initial_count + min(full_count, max_full_count), _MAX_COUNT)
+        if count > self._count:
+            self._count = count
+            self._has_grown.set()
+
+    def _choose_accepting_front_ends(self) -> list[FrontEnd]:
+        """Each new connection wakes all of these."""
+        serving = [front_end for front_end in self._front_ends if front_end.report]
+        serving.sort(key=lambda front_end: front_end.connection_count // _ACCEPTING_STEP_COUNT)
+        return serving[: self._accepting_count]
+
+    def _measure_overload_seconds(self) -> float:
+        now = time.monotonic()
+        if all(now - each.deferral_time > _OVERLOAD_TIMEOUT_SECONDS for each in self._front_ends):
+            self._overload_start_time = now
+        return now - self._overload_start_time
+
+    async def _run_front_ends(self) -> NoReturn:
+        started_count = 0
+        async with asyncio.TaskGroup() as group:
+            while True:
+                for _ in range(started_count, self._count):
+                    group.create_task(run_periodically(self._run_front_end, RESTART_DELAY_SECONDS))
+                started_count = self._count
+                self._has_grown.clear()
+                await self._has_grown.wait()
 
     async def _run_front_end(self) -> None:
         """Start one front end, and return when it has ended. Raises `OSError`."""

@@ -117,6 +117,7 @@ class SiteLifecycle:
             record,
             None if self._follower.is_read_only else self._get_unavailable_reason(),
             self._list_computing_urls(),
+            site_count=len(state.sites) if state else 0,
             is_outage_shared=self._is_outage_shared(),
             is_cut_off=self._get_cut_off_reason() is not None,
         )

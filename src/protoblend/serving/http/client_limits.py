@@ -25,6 +25,8 @@ _ANONYMOUS = ""
 class Connection(Protocol):
     def abort(self) -> None: ...
 
+    def enforce_timeouts(self, now: float) -> None: ...
+
     def is_waiting(self) -> bool: ...
 
     def estimate_buffer_size_bytes(self) -> int: ...
@@ -35,6 +37,8 @@ class ClientLimits:
         self.throttle = AnonymousThrottle()
         # Separate, so that refused requests delay no health check.
         self.probe_throttle = AnonymousThrottle()
+        # Those that may have a short timeout: without an accepted token, or within a body.
+        self.timed_connections: set[Connection] = set()
         self._max_connection_count = max_connection_count
         # Every open socket, also during its handshake and while it is closing.
         self._tokens: dict[Connection, str] = {}

@@ -264,6 +264,10 @@ class HttpConnection(asyncio.Protocol):
         address = self._transport.get_extra_info("peername")
         return address[0] if address else ""
 
+    def get_input_age_seconds(self) -> float:
+        """Return the time since the kernel last received data, which may have waited there."""
+        return self._transport.get_extra_info("input_age_seconds") or 0.0
+
     def write(self, data: bytes) -> None:
         if not self._transport.is_closing():
             self._transport.write(data[self._probe_size_bytes :])
@@ -291,6 +295,8 @@ class HttpConnection(asyncio.Protocol):
 
     def enforce_timeouts(self, now: float) -> None:
         request = self._incoming
+        if request is None and self.is_authenticated:
+            self.limits.timed_connections.discard(self)
         if request is not None and now - request.start_time > BODY_TIMEOUT_SECONDS:
             if request.is_body_late or request.is_finished:
                 self.abort()
@@ -325,9 +331,14 @@ class HttpConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._connections[self] = None
+        self.limits.timed_connections.add(self)
+
+    def release_socket(self) -> None:
+        self.limits.remove_connection(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._connections.pop(self, None)
+        self.limits.timed_connections.discard(self)
         request = self._active
         # These are reference cycles.
         self._parser = self._incoming = self._active = self.on_writable = None
@@ -362,6 +373,8 @@ class HttpConnection(asyncio.Protocol):
                     self._end_input(error.__context__)
                 else:
                     self._end_input(InvalidRequestError("The request is not valid HTTP/1.1"))
+        if self._incoming is not None:
+            self.limits.timed_connections.add(self)
         if self._active is not None and self._active.on_body_progress is not None:
             self._active.on_body_progress()
         self.advance_queue()

@@ -10,10 +10,11 @@ import collections
 import contextlib
 import errno
 import logging
+import math
 import resource
+import select
 import socket
 import ssl
-import struct
 import time
 from collections.abc import Callable
 from urllib.parse import urlsplit
@@ -23,6 +24,8 @@ import aiofastnet
 from protoblend.config.node import ConfigError, NodeConfig
 from protoblend.protocol.limits import MIN_SHED_DELAY_SECONDS
 from protoblend.runtime.tasks import spawn_task
+from protoblend.serving.http.poller import SocketPoller
+from protoblend.serving.http.tcp_info import ESTABLISHED, TICK_SECONDS, read_tcp_info
 
 logger = logging.getLogger(__name__)
 
@@ -38,9 +41,13 @@ _MAX_REJECTIONS_PER_ITERATION = 1024
 _MIN_OVERLOAD_BACKLOG_LENGTH = 32
 # Under overload, a connection that has waited this long gives way to all newer ones.
 _DEFERRAL_DELAY_SECONDS = 0.2
-# A waiting connection keeps the node busy while other clients back off. This stays below the SDK's
-# connect timeout, so that the SDK learns of the overload. See journal/handshake-cost.md.
+# A deferred connection keeps the node busy while other clients back off, but only a shed one tells
+# its client to open no second connection. So the wait grows with the overload's duration, as the
+# clients' backoff does, and stays below their connect timeout. See journal/restart-handshakes.md.
+_HANDSHAKE_DELAY_FRACTION = 1 / 3
 _MAX_HANDSHAKE_DELAY_SECONDS = 8.0
+# A process that leaves the backlog to others checks this often whether it is empty.
+_DEFERRED_RETRY_SECONDS = 0.01
 # Deferred connections leave this many descriptors to the others.
 _UNDEFERRED_FILE_COUNT = 512
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
@@ -52,11 +59,6 @@ _RESERVED_FILE_COUNT = 128
 _BIND_ATTEMPT_COUNT = 20
 _BIND_RETRY_SECONDS = 0.05
 _RESOLVE_TIMEOUT_SECONDS = 2.0
-# Of Linux's `tcp_info`: tcpi_state, tcpi_unacked and tcpi_last_data_recv.
-_TCP_INFO = struct.Struct("B23xI24xI")
-_TCP_ESTABLISHED = 1
-# The coarsest resolution of tcpi_last_data_recv.
-_TCP_TICK_SECONDS = 0.01
 
 
 def get_max_connection_count() -> int:
@@ -101,13 +103,6 @@ async def bind_socket(host: str, port: int) -> socket.socket:
         await asyncio.sleep(_BIND_RETRY_SECONDS)
 
 
-def _read_tcp_info(connection: socket.socket) -> tuple[int, int, int]:
-    """Return the state, a listener's backlog length, and the milliseconds since data arrived."""
-    return _TCP_INFO.unpack(
-        connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    )
-
-
 def serve_protocol(
     server: socket.socket,
     create_protocol: Callable[[], asyncio.Protocol],
@@ -135,7 +130,7 @@ def serve_protocol(
             )
         )
 
-    return Listener(server, start_connection, uses_tls=context is not None)
+    return Listener(server, start_connection, SocketPoller(), uses_tls=context is not None)
 
 
 class Listener:
@@ -148,11 +143,16 @@ class Listener:
         self,
         server: socket.socket,
         start_connection: Callable[[socket.socket], object],
+        poller: SocketPoller,
         *,
         uses_tls: bool,
     ) -> None:
-        # If not zero, connections are accepted one at a time, each after this delay.
-        self.delay_seconds = 0.0
+        # New connections are left to other processes for this long.
+        self.accept_delay_seconds = 0.0
+        # If not zero, handshakes start one at a time, each after this delay.
+        self.handshake_delay_seconds = 0.0
+        # For how long the node has been deferring connections.
+        self.overload_seconds = 0.0
         self._counts = collections.Counter[str]()
         # Accepted connections without a handshake, oldest first, each with the time to shed it.
         self._deferred = collections.deque[tuple[float, socket.socket]]()
@@ -162,6 +162,9 @@ class Listener:
         if uses_tls:
             # A connection enters the backlog with its ClientHello, so handshakes queue only there.
             server.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFER_ACCEPT_SECONDS)
+            # Accepted connections inherit this.
+            server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._poller = poller
         self._start_connection = start_connection
         self._uses_tls = uses_tls
         self._max_descriptor = get_max_connection_count()
@@ -177,32 +180,37 @@ class Listener:
 
     def close(self) -> None:
         if self._server.fileno() >= 0:
-            self._loop.remove_reader(self._server.fileno())
+            self._poller.watch_socket(self._server.fileno(), self, 0)
             self._server.close()
         while self._deferred:
             self._shed_connection(self._deferred.pop()[1])
 
-    def _watch_socket(self) -> None:
-        if self._server.fileno() >= 0:
-            self._loop.add_reader(self._server.fileno(), self._handle_readable)
-
-    def _handle_readable(self) -> None:
-        if self.delay_seconds:
-            self._loop.remove_reader(self._server.fileno())
-            self._loop.call_later(self.delay_seconds, self._resume_accepting)
-        elif self._uses_tls and _read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH:
-            # A request takes several iterations, and waits for the handshakes of each.
-            self._accept_connections(1)
+    def handle_event(self) -> None:
+        if delay_seconds := max(self.accept_delay_seconds, self.handshake_delay_seconds):
+            self._pause_accepting(delay_seconds)
         else:
-            self._accept_connections(_MAX_ACCEPTS_PER_ITERATION)
+            self._accept_connections()
+
+    def _watch_socket(self) -> None:
+        self._poller.watch_socket(self._server.fileno(), self, select.EPOLLIN)
+
+    def _pause_accepting(self, seconds: float) -> None:
+        self._poller.watch_socket(self._server.fileno(), self, 0)
+        self._loop.call_later(seconds, self._resume_accepting)
 
     def _resume_accepting(self) -> None:
         if self._server.fileno() >= 0:
             self._watch_socket()
-            self._accept_connections(1)
+            self._accept_connections()
 
-    def _accept_connections(self, max_count: int) -> None:
+    def _accept_connections(self) -> None:
         deadline = time.monotonic() + _MAX_SECONDS_PER_ITERATION
+        backlog_length = read_tcp_info(self._server)[1] if self._uses_tls else math.inf
+        if not backlog_length:
+            return
+        # A request takes several iterations, and waits for the handshakes of each.
+        is_paced = self.handshake_delay_seconds or backlog_length < _MIN_OVERLOAD_BACKLOG_LENGTH
+        max_count = 1 if is_paced else _MAX_ACCEPTS_PER_ITERATION
         for _ in range(_MAX_REJECTIONS_PER_ITERATION):
             try:
                 connection = self._server.accept()[0]
@@ -215,14 +223,14 @@ class Listener:
                 return
             except OSError as error:
                 logger.warning("cannot accept a connection: %s", error.strerror)
-                self._pause_accepting()
+                self._pause_accepting(_RETRY_SECONDS)
                 return
             if self._uses_tls and not self._admit_handshake(connection):
                 continue
             is_full = connection.fileno() >= self._max_descriptor
             self._start_handshake(connection)
             if is_full:
-                self._pause_accepting()
+                self._pause_accepting(_RETRY_SECONDS)
             max_count -= 1
             if is_full or not max_count or time.monotonic() > deadline:
                 return
@@ -233,40 +241,45 @@ class Listener:
         The backlog is served oldest first, so under overload every handshake would be for a client
         that is about to time out, and the node would serve nobody.
         """
-        state, _, delay_milliseconds = _read_tcp_info(connection)
+        state, _, delay_milliseconds = read_tcp_info(connection)
         delay_seconds, now = delay_milliseconds / 1000, time.monotonic()
         has_spare_descriptors = connection.fileno() < self._max_deferred_descriptor
-        if state != _TCP_ESTABLISHED:
+        max_delay_seconds = min(
+            max(MIN_SHED_DELAY_SECONDS, _HANDSHAKE_DELAY_FRACTION * self.overload_seconds),
+            _MAX_HANDSHAKE_DELAY_SECONDS if has_spare_descriptors else MIN_SHED_DELAY_SECONDS,
+        )
+        if state != ESTABLISHED:
             self._shed_connection(connection)
-        elif _read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH:
+        elif read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH:
             return True
-        elif delay_seconds > (
-            _MAX_HANDSHAKE_DELAY_SECONDS if has_spare_descriptors else MIN_SHED_DELAY_SECONDS
-        ):
+        elif delay_seconds > max_delay_seconds:
             self._shed_connection(connection)
         elif delay_seconds > _DEFERRAL_DELAY_SECONDS and has_spare_descriptors:
             self._counts["deferred"] += 1
             if not self._is_serving_deferred:
                 self._is_serving_deferred = True
                 self._loop.call_soon(self._serve_deferred_connections)
-            self._deferred.append((now + _MAX_HANDSHAKE_DELAY_SECONDS - delay_seconds, connection))
+            self._deferred.append((now + max_delay_seconds - delay_seconds, connection))
         else:
             return True
         return False
 
     def _serve_deferred_connections(self) -> None:
         """Shed the expired ones, and start the newest if the backlog is empty."""
-        while self._deferred and self._deferred[0][0] + _TCP_TICK_SECONDS < time.monotonic():
+        while self._deferred and self._deferred[0][0] + TICK_SECONDS < time.monotonic():
             self._shed_connection(self._deferred.popleft()[1])
-        while self._deferred and not _read_tcp_info(self._server)[1]:
+        retry_seconds = min(self.accept_delay_seconds, _DEFERRED_RETRY_SECONDS)
+        while self._deferred and not read_tcp_info(self._server)[1]:
             connection = self._deferred.pop()[1]
-            if _read_tcp_info(connection)[0] == _TCP_ESTABLISHED:
+            if read_tcp_info(connection)[0] == ESTABLISHED:
                 self._start_handshake(connection)
+                retry_seconds = 0.0
                 break
             self._shed_connection(connection)
         self._is_serving_deferred = bool(self._deferred)
         if self._deferred:
-            self._loop.call_later(self.delay_seconds, self._serve_deferred_connections)
+            delay_seconds = max(retry_seconds, self.handshake_delay_seconds)
+            self._loop.call_later(delay_seconds, self._serve_deferred_connections)
 
     def _start_handshake(self, connection: socket.socket) -> None:
         self._counts["accepted"] += 1
@@ -276,7 +289,3 @@ class Listener:
     def _shed_connection(self, connection: socket.socket) -> None:
         self._counts["shed"] += 1
         connection.close()
-
-    def _pause_accepting(self) -> None:
-        self._loop.remove_reader(self._server.fileno())
-        self._loop.call_later(_RETRY_SECONDS, self._watch_socket)

@@ -7,10 +7,13 @@ journal/site-connections.md.
 
 import asyncio
 import contextlib
+import select
 import socket
 import ssl
-from collections.abc import Callable
-from typing import Any
+from typing import Any, Protocol
+
+from protoblend.serving.http.poller import SocketPoller
+from protoblend.serving.http.tcp_info import read_tcp_info
 
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
 # After `close`, the time for the client to read the remaining output, and then to close its side.
@@ -28,17 +31,37 @@ def allow_half_close(context: ssl.SSLContext) -> None:
     context.options |= getattr(ssl, "OP_IGNORE_UNEXPECTED_EOF", 0)
 
 
+class TlsProtocol(Protocol):
+    """The methods of `asyncio.Protocol`, and one more."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None: ...
+
+    def data_received(self, data: bytes) -> None: ...
+
+    def eof_received(self) -> bool: ...
+
+    def pause_writing(self) -> None: ...
+
+    def resume_writing(self) -> None: ...
+
+    def connection_lost(self, exc: Exception | None) -> None: ...
+
+    def release_socket(self) -> None:
+        """Called once the descriptor is closed, also after a failed handshake."""
+
+
 class TlsTransport(asyncio.Transport):
     """Starts the handshake at once, and calls `connection_made` when it has succeeded."""
 
     __slots__ = (
-        "_descriptor",
+        "_events",
         "_has_input_ended",
         "_is_closing",
+        "_is_connected",
+        "_is_reading_paused",
         "_is_writing_paused",
-        "_loop",
-        "_on_close",
         "_output",
+        "_poller",
         "_protocol",
         "_socket",
         "_timer",
@@ -46,109 +69,129 @@ class TlsTransport(asyncio.Transport):
 
     def __init__(
         self,
-        create_protocol: Callable[[], asyncio.Protocol],
+        protocol: TlsProtocol,
         context: ssl.SSLContext,
+        poller: SocketPoller,
         connection: socket.socket,
-        on_close: Callable[[], None] = lambda: None,
     ) -> None:
         """Raises `OSError` if the client has already reset `connection`."""
-        self._on_close = on_close
         connection.setblocking(False)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket = context.wrap_socket(
             connection, server_side=True, do_handshake_on_connect=False
         )
-        self._descriptor = self._socket.fileno()
-        self._loop = asyncio.get_running_loop()
-        # None during the handshake, and after `connection_lost` has been scheduled.
-        self._protocol: asyncio.Protocol | None = None
-        self._output = bytearray()
-        self._is_closing = self._is_writing_paused = self._has_input_ended = False
+        self._protocol, self._poller, self._events = protocol, poller, 0
+        # False during the handshake, and after `connection_lost` has been scheduled.
+        self._is_connected = False
+        self._output: bytearray | None = None
+        self._is_closing = self._has_input_ended = False
+        self._is_reading_paused = self._is_writing_paused = False
         self._timer: asyncio.TimerHandle | None = None
         self._set_timeout(_HANDSHAKE_TIMEOUT_SECONDS)
-        self._continue_handshake(create_protocol)
+        self._continue_handshake()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
-        if name == "peername":
-            with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError):
+            if name == "peername":
                 return self._socket.getpeername()
+            if name == "input_age_seconds":
+                return read_tcp_info(self._socket)[2] / 1000
         return default
 
     def is_closing(self) -> bool:
         return self._is_closing
 
     def pause_reading(self) -> None:
-        if not self._is_closing:
-            self._loop.remove_reader(self._descriptor)
+        self._is_reading_paused = True
+        self._update_events()
 
     def resume_reading(self) -> None:
-        if not self._is_closing and not self._has_input_ended:
-            self._loop.add_reader(self._descriptor, self._read_records)
+        self._is_reading_paused = False
+        self._update_events()
 
     def write(self, data: "bytes | bytearray | memoryview[Any]") -> None:
-        if self._is_closing or self._protocol is None:
+        if self._is_closing or not self._is_connected:
             return
-        if self._output:
+        if self._output is not None:
             self._output += data
-        elif (sent_size_bytes := self._send_records(data)) < len(data) and not self._is_closing:
-            self._output += data[sent_size_bytes:]
-            self._loop.add_writer(self._descriptor, self._flush_output)
+        elif (sent_size_bytes := self._send_records(data)) == len(data) or self._is_closing:
+            return
+        else:
+            self._output = bytearray(data[sent_size_bytes:])
+            self._update_events()
         if len(self._output) > _MAX_OUTPUT_SIZE_BYTES and not self._is_writing_paused:
             self._is_writing_paused = True
             self._protocol.pause_writing()
 
     def close(self) -> None:
         if not self._is_closing:
-            self.pause_reading()
             self._is_closing = True
             if self._output:
+                self._update_events()
                 self._set_timeout(_FLUSH_TIMEOUT_SECONDS)
             else:
                 self._end_output()
 
     def abort(self) -> None:
         if self._socket.fileno() >= 0:
-            self._is_closing, self._output = True, bytearray()
+            self._is_closing, self._output = True, None
             self._set_timeout(None)
-            self._loop.remove_reader(self._descriptor)
-            self._loop.remove_writer(self._descriptor)
+            self._watch_events(0)
             self._socket.close()
-            self._on_close()
+            self._protocol.release_socket()
             self._release_protocol()
+            # This is a reference cycle.
+            del self._protocol
 
-    def _set_timeout(self, timeout_seconds: float | None) -> None:
+    def handle_event(self) -> None:
+        if self._is_connected:
+            if self._output:
+                self._flush_output(self._output)
+            if self._events & select.EPOLLIN and self._is_connected:
+                self._read_records()
+        elif self._is_closing:
+            self._discard_input()
+        else:
+            self._continue_handshake()
+
+    def _update_events(self) -> None:
+        if self._is_connected:
+            is_reading = not (self._is_reading_paused or self._has_input_ended or self._is_closing)
+            self._watch_events(is_reading * select.EPOLLIN | bool(self._output) * select.EPOLLOUT)
+
+    def _watch_events(self, events: int) -> None:
+        if events != self._events:
+            self._events = events
+            self._poller.watch_socket(self._socket.fileno(), self, events)
+
+    def _set_timeout(self, seconds: float | None) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        self._timer = (
-            None if timeout_seconds is None else self._loop.call_later(timeout_seconds, self.abort)
-        )
+        loop = asyncio.get_running_loop()
+        self._timer = None if seconds is None else loop.call_later(seconds, self.abort)
 
     def _release_protocol(self) -> None:
-        if self._protocol is not None:
-            self._loop.call_soon(self._protocol.connection_lost, None)
-            self._protocol = None
+        if self._is_connected:
+            self._is_connected = False
+            asyncio.get_running_loop().call_soon(self._protocol.connection_lost, None)
 
-    def _continue_handshake(self, create_protocol: Callable[[], asyncio.Protocol]) -> None:
-        self._loop.remove_writer(self._descriptor)
+    def _continue_handshake(self) -> None:
         try:
             self._socket.do_handshake()
         except ssl.SSLWantReadError:
-            self._loop.add_reader(self._descriptor, self._continue_handshake, create_protocol)
+            self._watch_events(select.EPOLLIN)
         except ssl.SSLWantWriteError:
-            self.pause_reading()
-            self._loop.add_writer(self._descriptor, self._continue_handshake, create_protocol)
+            self._watch_events(select.EPOLLOUT)
         except OSError:
             self.abort()
         else:
             self._set_timeout(None)
-            self.resume_reading()
-            self._protocol = create_protocol()
+            self._is_connected = True
+            self._update_events()
             self._protocol.connection_made(self)
 
     def _read_records(self) -> None:
         """OpenSSL does not read ahead, so the socket stays readable while a record remains."""
-        protocol, records = self._protocol, []
-        assert protocol is not None
+        records = []
         try:
             for _ in range(_MAX_RECORDS_PER_READ):
                 records.append(record := self._socket.read(_RECORD_SIZE_BYTES))
@@ -162,10 +205,10 @@ class TlsTransport(asyncio.Transport):
             return
         try:
             if data := b"".join(records):
-                protocol.data_received(data)
+                self._protocol.data_received(data)
             if self._has_input_ended and not self._is_closing:
-                self.pause_reading()
-                if not protocol.eof_received():
+                self._update_events()
+                if not self._protocol.eof_received():
                     self.close()
         except Exception:
             self.abort()
@@ -177,25 +220,27 @@ class TlsTransport(asyncio.Transport):
         try:
             if has_several_records:
                 self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-            with contextlib.suppress(*_WOULD_BLOCK), memoryview(data) as view:
-                while offset < len(view):
-                    with view[offset:] as remainder:
-                        offset += self._socket.write(remainder)
+            try:
+                while offset < len(data):
+                    offset += self._socket.write(memoryview(data)[offset:] if offset else data)
+            except _WOULD_BLOCK:
+                pass
             if has_several_records:
                 self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
         except OSError:
             self.abort()
         return offset
 
-    def _flush_output(self) -> None:
-        sent_size_bytes = self._send_records(self._output)
-        del self._output[:sent_size_bytes]
-        if self._output or self._protocol is None:
+    def _flush_output(self, output: bytearray) -> None:
+        del output[: self._send_records(output)]
+        if output or not self._is_connected:
             return
-        self._loop.remove_writer(self._descriptor)
+        self._output = None
         if self._is_closing:
             self._end_output()
-        elif self._is_writing_paused:
+            return
+        self._update_events()
+        if self._is_writing_paused:
             self._is_writing_paused = False
             self._protocol.resume_writing()
 
@@ -211,10 +256,13 @@ class TlsTransport(asyncio.Transport):
             self.abort()
         else:
             self._set_timeout(_LINGER_TIMEOUT_SECONDS)
-            self._loop.add_reader(self._descriptor, self._discard_input)
+            self._watch_events(select.EPOLLIN)
 
     def _discard_input(self) -> None:
-        with contextlib.suppress(OSError):
-            if self._socket.recv(_MAX_RECORDS_PER_READ * _RECORD_SIZE_BYTES):
-                return
-        self.abort()
+        try:
+            if not self._socket.recv(_MAX_RECORDS_PER_READ * _RECORD_SIZE_BYTES):
+                self.abort()
+        except BlockingIOError:
+            pass
+        except OSError:
+            self.abort()

@@ -165,7 +165,7 @@ class Status(_Message):
     # Why every site request gets 503, or None if the node serves sites.
     unavailable_reason: str | None
     is_draining: bool
-    # The mean over the node's front ends.
+    # The mean over the front ends that accept connections.
     mean_connection_count: float
     # Whether other nodes are probably unavailable too, if this one is.
     is_outage_shared: bool = False
@@ -175,6 +175,10 @@ class Status(_Message):
     key_version: int = 0
     # Whether the node serves no sites, or cannot exchange records with a majority.
     is_cut_off: bool = False
+    # If false, this front end leaves new connections to others.
+    is_accepting: bool = True
+    # For how long the node has been deferring handshakes, or 0.
+    overload_seconds: float = 0.0
 
 
 FrontEndMessage = Call | Cancellation | FrontEndReport

@@ -5,9 +5,11 @@ import subprocess
 from pathlib import Path
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
-from protoblend.node.state.front_ends import FrontEnd
+from protoblend.node.state import front_ends
+from protoblend.node.state.front_ends import FrontEnd, FrontEndPool
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.supervisor import ChildProcess
 from tests.support.cluster import wait_until
@@ -41,3 +43,35 @@ async def test_a_front_end_whose_reports_are_queued_behind_other_messages_is_kep
         front_end.send_status(None)
         front_end._handle_message(messages.Cancellation(call_id))
     kill.assert_not_called()
+
+
+@pytest.fixture
+def send_statuses(monkeypatch):
+    """Yield a function that returns a pool of a node of 4 cores, and its front ends' statuses."""
+    monkeypatch.setattr(front_ends, "get_cpu_count", lambda: 4)
+    monkeypatch.setattr(front_ends, "get_max_connection_count", lambda: 20_000)
+
+    def send(connection_counts, site_count=400_000, front_end_count=msgspec.UNSET):
+        bundle = Mock(config=Mock(front_end_count=front_end_count, aggregators=[]))
+        pool = FrontEndPool(bundle, None, None, Mock())
+        pool._front_ends = [Mock(connection_count=n, deferral_time=-99) for n in connection_counts]
+        options = {"is_outage_shared": False, "is_cut_off": False}
+        pool.send_statuses(None, None, frozenset(), site_count=site_count, **options)
+        return pool, [each.send_status.call_args.args[0] for each in pool._front_ends]
+
+    return send
+
+
+def test_only_the_emptiest_front_ends_accept(send_statuses):
+    _, statuses = send_statuses([9000, 300, 0, 9000, 200, 1000, 0])
+    assert [index for index, each in enumerate(statuses) if each.is_accepting] == [1, 2, 4, 5]
+    assert statuses[0].mean_connection_count == 375
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_count"),
+    [({}, 7), ({"site_count": 100}, 5), ({"site_count": 0}, 4), ({"front_end_count": 4}, 4)],
+)
+def test_each_full_front_end_adds_one_if_the_fleet_needs_it(send_statuses, options, expected_count):
+    pool, _ = send_statuses([17_000, 19_000, 18_000, 16_999], **options)
+    assert pool._count == expected_count

@@ -34,7 +34,7 @@ class Node:
         await self._lifecycle.publish_status()
         return self._status
 
-    def send_statuses(self, record, reason, urls, *, is_outage_shared, is_cut_off):
+    def send_statuses(self, record, reason, urls, *, site_count, is_outage_shared, is_cut_off):
         self._status = SimpleNamespace(urls=urls, is_outage_shared=is_outage_shared)
 
     def get_disk_failure(self):

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from protoblend.serving.http import listener
+from protoblend.serving.http.poller import SocketPoller
 from tests.support.cluster import wait_until
 from tests.support.promises import BrokenPromiseError, check_promise
 
@@ -18,7 +19,7 @@ async def connect_clients(monkeypatch):
     """Yield a function that fills a new listener's backlog, and returns both sides' sockets."""
     with contextlib.ExitStack() as stack:
 
-        def connect(client_count, max_descriptor=None, handshake_seconds=0):
+        def connect(client_count, max_descriptor=None, handshake_seconds=0, overload_seconds=1000):
             accepted = []
 
             def start_connection(connection):
@@ -28,7 +29,9 @@ async def connect_clients(monkeypatch):
             if max_descriptor is not None:
                 monkeypatch.setattr(listener, "get_max_connection_count", lambda: max_descriptor)
             server = socket.create_server(("127.0.0.1", 0))
-            stack.callback(listener.Listener(server, start_connection, uses_tls=True).close)
+            instance = listener.Listener(server, start_connection, SocketPoller(), uses_tls=True)
+            instance.overload_seconds = overload_seconds
+            stack.callback(instance.close)
             clients = [
                 stack.enter_context(socket.create_connection(server.getsockname(), 10))
                 for _ in range(client_count)
@@ -102,6 +105,14 @@ async def test_a_connection_waits_for_seconds_instead_of_being_shed(connect_clie
     _, accepted = connect_clients(100)
     time.sleep(1.5)
     await wait_until(lambda: len(accepted) == 100, 10, 0.01)
+
+
+async def test_early_in_an_overload_a_connection_is_shed_after_a_second(connect_clients):
+    """That tells its client to open no second one."""
+    clients, accepted = connect_clients(100, overload_seconds=0)
+    time.sleep(1.1)
+    await run_iterations(50)
+    assert list_client_indices(clients, accepted) == list(range(68, 100))
 
 
 async def test_deferred_connections_leave_descriptors_to_new_ones(connect_clients, monkeypatch):

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import random
 import socket
 import ssl
@@ -13,6 +12,7 @@ import pytest
 from protoblend.serving.http.client_limits import ClientLimits
 from protoblend.serving.http.connection import HttpConnection
 from protoblend.serving.http.listener import Listener
+from protoblend.serving.http.poller import SocketPoller
 from protoblend.serving.http.tls_transport import TlsTransport, allow_half_close
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import write_server_certificates
@@ -27,13 +27,15 @@ async def server(tmp_path):
     context.load_cert_chain(tmp_path / "server.pem", tmp_path / "server.key")
     allow_half_close(context)
     requests, connections = asyncio.Queue(), {}
-    create_protocol = functools.partial(
-        HttpConnection, requests.put_nowait, connections, ClientLimits(1000)
-    )
+    poller = SocketPoller()
+
+    def start_connection(accepted):
+        connection = HttpConnection(requests.put_nowait, connections, ClientLimits(1000))
+        TlsTransport(connection, context, poller, accepted)
+
     listening = socket.create_server(("127.0.0.1", 0))
-    start_connection = functools.partial(TlsTransport, create_protocol, context)
     with (
-        contextlib.closing(Listener(listening, start_connection, uses_tls=True)),
+        contextlib.closing(Listener(listening, start_connection, poller, uses_tls=True)),
         await asyncio.to_thread(
             ssl.create_default_context(cafile=tmp_path / "ca.pem").wrap_socket,
             socket.create_connection(listening.getsockname(), 20),
