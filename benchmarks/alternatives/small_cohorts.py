@@ -31,10 +31,12 @@ def compare_designs(study, uploads):
         blends["tags alone"] = study.compute_blends(uploads)
         first_pass = PreparedRound(RoundRecord(round=1), uploads, "", study.process_count)
     # Every node would place all its sites, and then exchange and prepare the remote ones.
-    batch = first_pass._list_batches(labelled, study.process_count)[0]
-    keys = batch.blender._space.cells._search.find_nearest(batch.blender._rows, study.process_count)
-    distances = decode_distances(keys) / batch.blender._distance_limits
-    with promote_sites(-distances[np.argsort(batch.site_ids)]):
+    remoteness = np.empty(len(labelled))
+    for tile in first_pass.plan_tiles(labelled, study.process_count):
+        space = (blender := tile.create_blender())._space
+        distances = decode_distances(space.cells._search.find_nearest(blender._rows, 1))
+        remoteness[tile.rows] = distances / blender._compute_limits(slice(None), space.fleet)
+    with promote_sites(-remoteness):
         blends["second pass of remote sites"] = study.compute_blends(uploads)
     # A site with little support would set a tag, which takes effect in the next round.
     supports = {

@@ -19,7 +19,6 @@ from protoblend.reporting.table_loader import TableLoader
 from protoblend.rounds.inputs import RoundInputs
 from protoblend.rounds.results import RoundResults
 from protoblend.rounds.shards import NO_SHARDS
-from protoblend.rounds.upload_cache import UploadCache
 
 
 def create_site_upload(room_type, classes=(), space="test", **status):
@@ -110,10 +109,8 @@ class MemoryCluster:
             return SimpleNamespace(round=state.newest_closed_round, assigned_shards=shards)
 
         archive = SimpleNamespace(get_receipts=get_receipts)
-        cache = UploadCache(
-            SimpleNamespace(read_uploads=read_uploads, find_read_order=find_read_order)
-        )
-        inputs = RoundInputs(node.follower, archive, cache, None)
+        node.follower.read_uploads, node.follower.find_read_order = read_uploads, find_read_order
+        inputs = RoundInputs(node.follower, archive, None)
         node.results = RoundResults(SimpleNamespace(get_live_job=get_live_job), None, inputs)
         node.summarizer = Summarizer(node.results, SimpleNamespace(call_all=call_all))
         file = file or SimpleNamespace(read_content=lambda: None, start_write=lambda _: None)

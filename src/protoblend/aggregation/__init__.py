@@ -1,6 +1,7 @@
 """Computes blends from uploads, bit-identically on every machine. No I/O, clock or randomness."""
 
 from protoblend.aggregation.arrays import Aggregate, aggregate
+from protoblend.aggregation.columns import UploadColumns, describe_uploads
 from protoblend.aggregation.golden import verify_golden_digest, verify_version_once
 from protoblend.aggregation.references import predict_references, select_references
 from protoblend.aggregation.rounds import PreparedRound
@@ -16,7 +17,9 @@ __all__ = [
     "Aggregate",
     "BlendTile",
     "PreparedRound",
+    "UploadColumns",
     "aggregate",
+    "describe_uploads",
     "predict_references",
     "select_parameters",
     "select_references",

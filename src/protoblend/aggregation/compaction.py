@@ -25,9 +25,11 @@ _MIN_STEPS_BETWEEN_CLASSES = 8.0
 _MAX_STEP_TO_NORM_RATIO = 16.0
 
 
-def compact_blends(tile: TileBlends, is_requested: list[bool], checks_steps: bool) -> list[bytes]:
+def compact_blends(
+    tile: TileBlends, is_requested: NDArray[np.bool_], checks_steps: bool
+) -> list[bytes]:
     """Return the compact rows of each site of `tile`, or no bytes if it keeps float32."""
-    if not any(is_requested):
+    if not is_requested.any():
         return [b""] * len(is_requested)
     site_count, _, dimension = tile.rows.shape
     stride = (COMPACT_HEADER_ROW_COUNT + CLASS_COUNT) * dimension

@@ -111,11 +111,11 @@ def _mark_references(
     return is_reference
 
 
-def has_sample_size(record: RoundRecord, references: Mapping[str, Upload]) -> bool:
+def has_sample_size(record: RoundRecord, references: Sequence[Upload]) -> bool:
     """Return whether `references` has as many labelled sites as a sampled reference set."""
     if not STAGES[record.algorithm_version].samples_references:
         return False
-    labelled_count = sum(bool(upload.classes) for upload in references.values())
+    labelled_count = sum(bool(upload.classes) for upload in references)
     return labelled_count == int(_get_reference_count(record))
 
 

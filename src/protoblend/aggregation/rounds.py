@@ -1,16 +1,16 @@
 """Computes the blends of one closed round from its uploads."""
 
 import functools
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
 
+from protoblend.aggregation.columns import UploadColumns, index_profiles, index_values
 from protoblend.aggregation.dimensions import DefaultDimensions
 from protoblend.aggregation.references import has_sample_size, select_reference_uploads
 from protoblend.aggregation.sites import NO_HOLDER_REASON, TILE_SIZE
-from protoblend.aggregation.spaces import Batch, BlendTile, PreparedSpace, SpaceKey
+from protoblend.aggregation.spaces import BlendTile, PreparedSpace, SpaceKey
 from protoblend.aggregation.versions import STAGES
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.explanations import ClassExplanation, PeerWeight
@@ -49,10 +49,10 @@ class PreparedRound:
         self._input_digest = input_digest
         self._uploads = uploads
         references = uploads if is_reference_set else select_reference_uploads(record, uploads)
-        self._references = references
+        self._references = UploadColumns.convert(references)
         self._spaces = {
             key: PreparedSpace(record, input_digest, key, group, thread_count)
-            for key, group in self._group_by_space(references).items()
+            for key, group in self._group_by_space(self._references).items()
         }
 
     @classmethod
@@ -72,9 +72,9 @@ class PreparedRound:
         A larger batch has fuller tiles, and so costs less for each site.
         """
         return [
-            BlendTile(batch, sites)
-            for batch in self._list_batches(uploads, thread_count)
-            for sites in batch.blender.split_tiles(self.tile_size)
+            tile
+            for key, group in self._group_by_space(UploadColumns.convert(uploads)).items()
+            for tile in self._get_space(key).plan_tiles(group, self.tile_size, thread_count)
         ]
 
     def blend_uploads(self, uploads: Mapping[str, Upload]) -> list[Blend]:
@@ -101,11 +101,11 @@ class PreparedRound:
         Each class lists up to `MAX_EXPLAINED_PEER_COUNT` peers, after the `peer_offset` heaviest.
         `upload` is the site's, if the round was prepared without it.
         """
-        (batch,) = self._list_batches({site_id: upload or self._uploads[site_id]}, 1)
-        support = batch.blender.compute_tile(np.array([0])).support[0].tolist()
-        may_be_sampled = has_sample_size(self._record, self._references)
+        (tile,) = self.plan_tiles({site_id: upload or self._uploads[site_id]})
+        support = (blender := tile.create_blender()).compute_tile().support[0].tolist()
+        may_be_sampled = has_sample_size(self._record, self._references.list_uploads())
         explanations = []
-        for label, peers in enumerate(batch.blender.explain_site(0)):
+        for label, peers in enumerate(blender.explain_site(0)):
             reason = peers.unfilled_reason
             if may_be_sampled and reason == NO_HOLDER_REASON:
                 reason = _NO_SAMPLED_HOLDER_REASON
@@ -113,7 +113,7 @@ class PreparedRound:
             heaviest = np.argsort(-peers.weights, kind="stable")[peer_offset:peer_count]
             weights = [
                 PeerWeight(
-                    batch.space.site_ids[peers.sites[index]],
+                    tile.space.get_site_id(peers.sites[index]),
                     float(peers.weights[index]),
                     float(peers.distances[index]),
                 )
@@ -127,27 +127,28 @@ class PreparedRound:
     def _get_uploads(self, site_ids: Iterable[str]) -> dict[str, Upload]:
         return {site_id: self._uploads[site_id] for site_id in site_ids}
 
-    def _list_batches(self, uploads: Mapping[str, Upload], thread_count: int) -> list[Batch]:
-        batches = []
-        for key, group in self._group_by_space(uploads).items():
-            space = self._spaces.get(key) or PreparedSpace(
-                self._record, self._input_digest, key, {}, 1
-            )
-            batches.append(space.create_batch(group, thread_count))
-        return batches
+    def _get_space(self, key: SpaceKey) -> PreparedSpace:
+        return self._spaces.get(key) or PreparedSpace(
+            self._record, self._input_digest, key, UploadColumns.convert({}), 1
+        )
 
-    def _group_by_space(
-        self, uploads: Mapping[str, Upload]
-    ) -> Mapping[SpaceKey, Mapping[str, Upload]]:
-        keys = {(upload.space, upload.dimension) for upload in uploads.values()}
-        if len(keys) == 1 and all(dimension for _, dimension in keys):
-            return dict.fromkeys(keys, uploads)
-        groups: dict[SpaceKey, dict[str, Upload]] = defaultdict(dict)
-        for site_id, upload in uploads.items():
-            dimension = upload.dimension or self._default_dimensions.find_dimension(upload)
-            groups[upload.space, dimension][site_id] = upload
-        return groups
+    def _group_by_space(self, uploads: UploadColumns) -> dict[SpaceKey, UploadColumns]:
+        descriptions = uploads.descriptions.tolist()
+        indices, profiles = index_profiles(descriptions)
+        keys = [(profile.space, profile.dimension) for profile in profiles]
+        has_rows = np.array([dimension > 0 for _, dimension in keys], np.bool_)
+        for site in np.flatnonzero(~has_rows[indices]).tolist():
+            upload, indices[site] = descriptions[site].upload, len(keys)
+            keys.append((upload.space, self._default_dimensions.find_dimension(upload)))
+        key_indices, keys = index_values(keys)
+        indices = key_indices[indices]
+        used_indices = np.flatnonzero(np.bincount(indices)).tolist()
+        if len(used_indices) == 1:
+            return {keys[used_indices[0]]: uploads}
+        return {keys[index]: uploads.select_sites(indices == index) for index in used_indices}
 
     @functools.cached_property
     def _default_dimensions(self) -> DefaultDimensions:
-        return DefaultDimensions(self._references.values(), STAGES[self._record.algorithm_version])
+        return DefaultDimensions(
+            self._references.list_uploads(), STAGES[self._record.algorithm_version]
+        )

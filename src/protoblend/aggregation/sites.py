@@ -1,23 +1,25 @@
 """The sites of one space as arrays, and the interface that every strategy implements."""
 
-import ctypes
 import functools
-import itertools
-import struct
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
-from typing import Any, NamedTuple, Protocol
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.columns import (
+    Column,
+    Description,
+    Profile,
+    index_profiles,
+    index_values,
+)
 from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.versions import Stages
-from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import ALL_ROOM_TYPES
-from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 
 TILE_SIZE = 192
 # `support` counts at most this many samples of one prototype.
@@ -28,18 +30,8 @@ CLASS_BITS = 1 << np.arange(CLASS_COUNT)
 MEAN_ROW = CLASS_COUNT
 ROW_COUNT = CLASS_COUNT + 1
 ROW_BITS = 1 << np.arange(ROW_COUNT)
-# Bounds the time for which one call into C holds the GIL.
+# The sites that one thread takes at a time.
 BATCH_SIZE = 8192
-# The objects of this many uploads stay in the CPU cache and TLB while each field is read in turn.
-_READ_BLOCK_SIZE = 256
-_SITE_ARRAY_NAMES = ("addresses", "sample_counts", "class_masks", "mean_addresses")
-
-
-class TagColumn(NamedTuple):
-    """The distinct `values` of one tag in order of appearance, and each site's index into them."""
-
-    indices: Integers
-    values: list[str | None]
 
 
 @dataclass(frozen=True)
@@ -57,45 +49,35 @@ class SiteTable:
     mean_addresses: Integers
     # These sites receive blends, and affect no other site's.
     excluded_sites: list[int]
-    tags: list[dict[str, str]]
-    # Keeps the memory behind `addresses` alive.
-    owner: object
+    # They keep the memory behind the addresses allocated.
+    descriptions: Sequence[Description]
     stages: Stages
 
     @functools.cached_property
-    def room_type_tags(self) -> TagColumn:
-        return self._index_tag(ROOM_TYPE_TAG)
+    def profiles(self) -> Column[Profile]:
+        return index_profiles(self.descriptions)
 
     @functools.cached_property
-    def hardware_tags(self) -> TagColumn:
-        return self._index_tag(HARDWARE_TAG)
+    def room_type_tags(self) -> Column[str | None]:
+        indices, values = index_values([profile.room_type for profile in self.profiles.values])
+        return Column(indices[self.profiles.indices], values)
 
-    def _index_tag(self, key: str) -> TagColumn:
-        values = [tags.get(key) for tags in self.tags]
-        indices = {value: index for index, value in enumerate(dict.fromkeys(values))}
-        return TagColumn(np.fromiter(map(indices.__getitem__, values), np.int64), list(indices))
+    @functools.cached_property
+    def hardware_tags(self) -> Column[str | None]:
+        indices, values = index_values([profile.hardware for profile in self.profiles.values])
+        return Column(indices[self.profiles.indices], values)
+
+    def get_tags(self, site: int) -> dict[str, str]:
+        return self.descriptions[site].upload.tags
 
     def list_holders(self, label: int) -> Integers:
         """Return the sites whose class `label` other sites may use, ascending."""
         return np.flatnonzero(self.class_masks & 1 << label)
 
-    def select_sites(self, sites: Integers) -> "SiteTable":
-        """Return a copy with only `sites`, whose masks still show which of them are excluded."""
-        arrays = {name: getattr(self, name)[sites] for name in _SITE_ARRAY_NAMES}
-        tags = [self.tags[site] for site in sites.tolist()]
-        return replace(self, **arrays, excluded_sites=[], tags=tags)
-
-    def append_sites(self, other: "SiteTable") -> "SiteTable":
-        """Return a copy that ends with the sites of `other`."""
-        arrays: dict[str, Any] = {
-            name: np.concatenate([getattr(self, name), getattr(other, name)])
-            for name in _SITE_ARRAY_NAMES
-        }
-        return replace(self, **arrays, tags=self.tags + other.tags, owner=(self.owner, other.owner))
-
     def find_offset_only(self, sites: Integers) -> NDArray[np.bool_]:
         """Mark the `sites` whose blends are calibrated by an offset alone."""
-        return np.array([PEERS_ONLY_TAG in self.tags[site] for site in sites.tolist()], np.bool_)
+        indices, profiles = self.profiles
+        return np.array([profile.is_peers_only for profile in profiles], np.bool_)[indices[sites]]
 
 
 class TileBlends(NamedTuple):
@@ -125,23 +107,25 @@ class Recipients(NamedTuple):
     reference_indices: Integers
 
 
-def list_recipients(references: SiteTable, sites: Integers, others: SiteTable) -> Recipients:
-    """Return the `sites` of `references`, followed by all sites of `others`."""
-    indices = np.concatenate([sites, np.full(len(others.tags), -1)])
-    return Recipients(references.select_sites(sites).append_sites(others), indices)
+class Batch(NamedTuple):
+    """Recipients whose tables are built part by part, so that those stay in the CPU's cache."""
+
+    site_count: int
+    build_recipients: Callable[[slice], Recipients]
+
+
+# The cell that some sites of a batch have in common, and those sites.
+PlannedTile = tuple[int, Integers]
 
 
 class Blender(Protocol):
-    """One strategy, prepared for some recipients of one space. Its methods are thread-safe.
+    """One strategy, prepared for the recipients of one tile.
 
     A site's blend depends on its own rows and on the reference sites, never on other recipients.
     """
 
-    def split_tiles(self, tile_size: int) -> list[Integers]:
-        """Return all recipients, in the tiles that are cheapest to compute."""
-
-    def compute_tile(self, sites: Integers) -> TileBlends:
-        """Return the blends of `sites`, which are all or some of one tile."""
+    def compute_tile(self) -> TileBlends:
+        """Return the blends of all recipients."""
 
     def explain_site(self, site: int) -> list[ClassPeers]:
         """Return the reference sites behind each class of the blend of `site`."""
@@ -153,103 +137,50 @@ def split_evenly(sites: Integers, max_size: int) -> list[Integers]:
 
 
 def build_site_table(
-    uploads: Sequence[Upload], dimension: int, excluded_sites: list[int], stages: Stages
+    descriptions: Sequence[Description], dimension: int, excluded_sites: list[int], stages: Stages
 ) -> SiteTable:
-    """Return the table of `uploads`, each of which has `dimension` or no rows."""
-    shape = len(uploads), CLASS_COUNT
-    table = SiteTable(
-        dimension,
-        np.empty(shape, np.int64),
-        np.empty(shape),
-        np.empty(len(uploads), np.int64),
-        np.zeros(len(uploads), np.int64),
-        excluded_sites,
-        [],
-        uploads,
-        stages,
-    )
-    for start in range(0, len(uploads), BATCH_SIZE):
-        batch = slice(start, start + BATCH_SIZE)
-        if not _add_uploads(table, uploads[batch], batch):
-            raise ValueError(
-                f"an upload does not have one row of {dimension} for each class and unlabelled mean"
-            )
-    table.class_masks[excluded_sites] = 0
-    return table
-
-
-def _add_uploads(table: SiteTable, uploads: Sequence[Upload], sites: slice) -> bool:
-    """Fill the `sites` of `table`. Return False if an upload's fields disagree in size."""
-    row_size_bytes = 4 * table.dimension
-    labels, counts, row_counts, pointers, mean_pointers = (bytearray() for _ in range(5))
-    for start in range(0, len(uploads), _READ_BLOCK_SIZE):
-        block = uploads[start : start + _READ_BLOCK_SIZE]
-        payloads = [upload.prototypes for upload in block]
-        means = [upload.unlabelled_mean for upload in block]
-        classes = [upload.classes for upload in block]
-        values = list(itertools.chain.from_iterable([upload.sample_counts for upload in block]))
-        lengths = list(map(len, classes))
-        # Kernels do not check bounds, so these checks keep their reads inside the payloads.
-        if (
-            list(map(len, payloads)) != [row_size_bytes * length for length in lengths]
-            or not set(map(len, means)) <= {0, row_size_bytes}
-            or len(values) != sum(lengths)
-        ):
-            return False
-        table.tags.extend([upload.tags for upload in block])
-        labels += b"".join(map(bytes, classes))
-        counts += struct.pack(f"{len(values)}q", *values)
-        row_counts += struct.pack(f"{len(lengths)}q", *lengths)
-        pointers += _pack_addresses(payloads)
-        mean_pointers += _pack_addresses(means)
-    if table.stages.reads_means:
-        table.mean_addresses[sites] = np.frombuffer(mean_pointers, np.int64)
-    return _fill_table(
-        np.frombuffer(labels, np.uint8),
-        np.frombuffer(counts, np.int64),
-        np.frombuffer(row_counts, np.int64),
-        np.frombuffer(pointers, np.int64),
-        row_size_bytes,
-        table.addresses[sites],
-        table.sample_counts[sites],
-        table.class_masks[sites],
-    )
-
-
-def _pack_addresses(payloads: list[bytes]) -> bytes:
-    """Return the address of each of `payloads` as an int64, or 0 if it is empty."""
-    pointers = (ctypes.c_char_p * len(payloads))()
-    if any(payloads):
-        pointers[:] = [payload or None for payload in payloads]
-    return bytes(pointers)
+    """Return the table of some uploads, each of which has `dimension` or no rows."""
+    shape = len(descriptions), CLASS_COUNT
+    addresses, sample_counts = np.empty(shape, np.int64), np.empty(shape)
+    masks, mean_addresses = np.empty((2, len(descriptions)), np.int64)
+    layouts = np.frombuffer(b"".join([item.layout for item in descriptions]), np.int64)
+    if not _fill_table(layouts, 4 * dimension, addresses, sample_counts, masks, mean_addresses):
+        raise ValueError("an upload's classes do not ascend, or a sample count is not positive")
+    masks[excluded_sites] = 0
+    if not stages.reads_means:
+        mean_addresses[:] = 0
+    arrays = addresses, sample_counts, masks, mean_addresses
+    return SiteTable(dimension, *arrays, excluded_sites, descriptions, stages)
 
 
 @compile_kernel
 def _fill_table(
-    labels: NDArray[np.uint8],
-    counts: Integers,
-    row_counts: Integers,
-    pointers: Integers,
+    layouts: Integers,
     row_size_bytes: int,
     addresses: Integers,
     sample_counts: Floats,
     masks: Integers,
+    mean_addresses: Integers,
 ) -> bool:
-    """Fill the last three arrays. Return False unless labels ascend and counts are positive."""
+    """Fill the last four arrays. Return False unless labels ascend and counts are positive."""
     index = 0
     for site in range(len(masks)):
         for label in range(CLASS_COUNT):
             addresses[site, label], sample_counts[site, label] = 0, 0.0
-        mask = 0
-        for row in range(row_counts[site]):
-            label = labels[index]
-            if label >= CLASS_COUNT or mask >> label != 0 or counts[index] <= 0:
+        address, mean_addresses[site], row_count = (
+            layouts[index],
+            layouts[index + 1],
+            layouts[index + 2],
+        )
+        mask, index = 0, index + 3
+        for row in range(row_count):
+            label, count = layouts[index + row], layouts[index + row_count + row]
+            if not 0 <= label < CLASS_COUNT or mask >> label != 0 or count <= 0:
                 return False
-            addresses[site, label] = pointers[site] + row * row_size_bytes
-            sample_counts[site, label] = counts[index]
+            addresses[site, label] = address + row * row_size_bytes
+            sample_counts[site, label] = count
             mask |= 1 << label
-            index += 1
-        masks[site] = mask
+        masks[site], index = mask, index + 2 * row_count
     return True
 
 

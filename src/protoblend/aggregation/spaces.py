@@ -1,35 +1,38 @@
 """One space of a closed round: from its reference uploads to `Blend` objects."""
 
-import bisect
 import functools
 import hashlib
 import zlib
-from collections.abc import Mapping
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.columns import Profile, UploadColumns
 from protoblend.aggregation.compaction import compact_blends
-from protoblend.aggregation.native.jit import start_call
+from protoblend.aggregation.native.jit import map_ranges, start_call
 from protoblend.aggregation.peer.deviations import compute_fleet_deviations, sample_sites
 from protoblend.aggregation.sites import (
+    BATCH_SIZE,
     CLASS_BITS,
+    Batch,
     Blender,
+    Recipients,
+    SiteTable,
     TileBlends,
     build_site_table,
-    list_recipients,
-    split_evenly,
 )
 from protoblend.aggregation.strategies import prepare_space
 from protoblend.aggregation.versions import STAGES
-from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, Blend
+from protoblend.protocol.blends import Blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import NO_ROOM_TYPE, compute_room_type_bucket
 from protoblend.protocol.rounds import WITHDRAWAL_MARKER_PREFIX, RoundRecord
-from protoblend.protocol.uploads import ROOM_TYPE_TAG, Upload
 
 # A space's name and dimension.
 SpaceKey = tuple[str, int]
@@ -43,6 +46,16 @@ _ROUNDED_FLOATS = (
 )
 
 
+class _Options(NamedTuple):
+    """What the tags of one profile ask for."""
+
+    has_model: bool
+    # The key of the deviations that the site holds, or None unless it gets a compact blend.
+    held_key: str | None
+    bucket: int
+    room_type_digest: str
+
+
 class PreparedSpace:
     """The reference sites of one space."""
 
@@ -51,10 +64,11 @@ class PreparedSpace:
         record: RoundRecord,
         input_digest: str,
         key: SpaceKey,
-        uploads: Mapping[str, Upload],
+        uploads: UploadColumns,
         thread_count: int,
     ) -> None:
-        self.site_ids = site_ids = sorted(uploads)
+        order = uploads.site_ids.argsort(kind="stable")
+        self._site_ids, descriptions = uploads.site_ids[order], uploads.descriptions[order].tolist()
         self._record = record
         self._stages = stages = STAGES[record.algorithm_version]
         self._name, dimension = key
@@ -63,26 +77,16 @@ class PreparedSpace:
         self._describe_room_type = functools.lru_cache(4096)(
             functools.partial(_describe_room_type, record)
         )
-        ordered = list(uploads.values())
-        if site_ids != list(uploads):
-            ordered = [uploads[site_id] for site_id in site_ids]
-        excluded_sites = [
-            bisect.bisect_left(site_ids, site_id)
-            for site_id in record.excluded_sites
-            if site_id in uploads
-        ]
-        table = build_site_table(ordered, dimension, excluded_sites, stages)
-        get_indices = start_call(
-            lambda: {site_id: index for index, site_id in enumerate(site_ids)}, thread_count
-        )
+        excluded = self._find_references(np.array([*map(str.encode, record.excluded_sites)], "S"))
+        table = build_site_table(descriptions, dimension, excluded[excluded >= 0].tolist(), stages)
         has_deviations = stages.describes_round and record.strategy == "peer"
-        sample = [ordered[site] for site in sample_sites(table) if has_deviations]
+        sample = [descriptions[site].upload for site in sample_sites(table) if has_deviations]
         # With one thread, they are computed only if a site asks for them.
         self._get_deviations = functools.cache(
             start_call(lambda: compute_fleet_deviations(sample), thread_count)
         )
-        self._factory = prepare_space(record.strategy, record.parameters, table, thread_count)
-        self._table, self._indices, self._sample_size = table, get_indices(), len(sample)
+        self.strategy = prepare_space(record.strategy, record.parameters, table, thread_count)
+        self._table, self._sample_size = table, len(sample)
 
     @functools.cached_property
     def _deviations_key(self) -> str:
@@ -91,63 +95,95 @@ class PreparedSpace:
         key = self._name, self._table.dimension, deviations and deviations.is_logarithmic
         return _hash_fields((*key, self._sample_size.bit_length()))
 
-    def create_batch(self, uploads: Mapping[str, Upload], thread_count: int) -> "Batch":
-        reference_ids, indices, other_ids, others, table = [], [], [], [], self._table
-        for site_id, upload in uploads.items():
-            if (index := self._indices.get(site_id)) is None:
-                other_ids.append(site_id)
-                others.append(upload)
-            else:
-                reference_ids.append(site_id)
-                indices.append(index)
-        other_table = build_site_table(others, table.dimension, [], table.stages)
-        recipients = list_recipients(table, np.array(indices, np.int64), other_table)
-        blender = self._factory(recipients, thread_count)
-        return Batch(self, blender, reference_ids + other_ids, recipients.table.tags)
+    def get_site_id(self, reference_index: int) -> str:
+        return bytes(self._site_ids[reference_index]).decode()
 
-    def build_blends(
-        self, site_ids: list[str], site_tags: list[dict[str, str]], tile: TileBlends
-    ) -> list[Blend]:
+    def plan_tiles(
+        self, uploads: UploadColumns, tile_size: int, thread_count: int
+    ) -> list["BlendTile"]:
+        indices = np.empty(len(uploads), np.int64)
+
+        def find_block(start: int, stop: int) -> None:
+            indices[start:stop] = self._find_references(uploads.site_ids[start:stop])
+
+        def build_recipients(sites: slice | Integers) -> Recipients:
+            descriptions, dimension = uploads.descriptions[sites].tolist(), self._table.dimension
+            excluded = np.flatnonzero(np.isin(indices[sites], self._table.excluded_sites)).tolist()
+            table = build_site_table(descriptions, dimension, excluded, self._stages)
+            return Recipients(table, indices[sites])
+
+        map_ranges(find_block, len(uploads), BATCH_SIZE, thread_count)
+        batch = Batch(len(uploads), build_recipients)
+        return [
+            BlendTile(
+                uploads.site_ids[sites],
+                uploads.rows[sites],
+                self,
+                functools.partial(build_recipients, sites),
+                cell,
+            )
+            for cell, sites in self.strategy.plan_tiles(batch, tile_size, thread_count)
+        ]
+
+    def _find_references(self, site_ids: NDArray[np.bytes_]) -> Integers:
+        """Return the index of each of `site_ids` among the reference sites, or -1."""
+        if not len(self._site_ids):
+            return np.full(len(site_ids), -1)
+        # A search for longer strings would convert the whole column.
+        indices = self._site_ids.searchsorted(site_ids.astype(self._site_ids.dtype))
+        return np.where(self._site_ids.take(indices, mode="clip") == site_ids, indices, -1)
+
+    def build_blends(self, site_ids: list[str], table: SiteTable, tile: TileBlends) -> list[Blend]:
         """Return the blends in `tile`, each with the fields that its site's tags ask for."""
-        is_compact = [self._stages.compacts_blends and COMPACT_TAG in tags for tags in site_tags]
-        compact_rows = compact_blends(tile, is_compact, self._stages.checks_compact_steps)
+        profile_indices, profiles = table.profiles
+        all_options = [self._get_options(profile) for profile in profiles]
+        is_compact = np.array([options.held_key is not None for options in all_options])
+        compact_rows = compact_blends(
+            tile, is_compact[profile_indices], self._stages.checks_compact_steps
+        )
         # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
         values, dimension = tile.rows.ravel().data, tile.rows.shape[2]
         is_filled = tile.support > 0
-        blends, class_masks = [], (is_filled @ CLASS_BITS).tolist()
         support, support_stop = _convert_support(tile.support[is_filled]), 0
-        holder_buckets = tile.holder_buckets.tolist()
-        for query, (site_id, tags) in enumerate(zip(site_ids, site_tags, strict=True)):
-            classes = _list_classes(class_masks[query])
+        blends, round_number = [], self._record.round
+        for site_id, options, classes, compact_prototypes, holder_bucket, start in zip(
+            site_ids,
+            map(all_options.__getitem__, profile_indices.tolist()),
+            map(_list_classes, (is_filled @ CLASS_BITS).tolist()),
+            compact_rows,
+            tile.holder_buckets.tolist(),
+            range(0, len(values), CLASS_COUNT * dimension),
+            strict=True,
+        ):
+            has_model, held_key, bucket, room_type_digest = options
             support_start, support_stop = support_stop, support_stop + len(classes)
-            start = query * CLASS_COUNT * dimension
-            stop = start if compact_rows[query] else start + len(classes) * dimension
-            has_model = PEERS_ONLY_TAG in tags
             deviations = self._get_deviations() if has_model and classes else None
-            key = self._deviations_key if deviations and is_compact[query] else ""
-            if key and tags[COMPACT_TAG] == key and not self._renews_deviations(site_id):
+            key = self._deviations_key if deviations and held_key is not None else ""
+            if key and held_key == key and not self._renews_deviations(site_id):
                 deviations = None
-            bucket, room_type_digest = self._describe_room_type(
-                tags.get(ROOM_TYPE_TAG) if has_model else None
-            )
-            has_other_types = bool(room_type_digest and classes) and holder_buckets[query] != bucket
+            stop = start + len(classes) * dimension
             blend = Blend(
                 site_id=site_id,
-                round=self._record.round,
+                round=round_number,
                 space=self._name,
                 input_digest=self._input_digest,
                 classes=classes,
-                prototypes=values[start:stop].tobytes(),
+                prototypes=b"" if compact_prototypes else values[start:stop].tobytes(),
                 support=support[support_start:support_stop],
                 settings_digest=self._settings_digest if has_model else "",
                 fleet_deviations=deviations,
-                compact_prototypes=compact_rows[query],
+                compact_prototypes=compact_prototypes,
                 deviations_key=key,
                 room_type_digest=room_type_digest,
-                has_other_room_types=has_other_types,
+                has_other_room_types=bool(room_type_digest and classes) and holder_bucket != bucket,
             )
             blends.append(blend)
         return blends
+
+    def _get_options(self, profile: Profile) -> _Options:
+        held_key = profile.deviations_key if self._stages.compacts_blends else None
+        room_type = profile.room_type if profile.is_peers_only else None
+        return _Options(profile.is_peers_only, held_key, *self._describe_room_type(room_type))
 
     def _renews_deviations(self, site_id: str) -> bool:
         """Refreshes are staggered over rounds, but a withdrawal invalidates every site's copy."""
@@ -155,33 +191,29 @@ class PreparedSpace:
         return turn == 0 or self._record.round == self._record.first_valid_round
 
 
-class Batch(NamedTuple):
-    """Some recipients of one space, in the order of their blender."""
-
-    space: PreparedSpace
-    blender: Blender
-    site_ids: list[str]
-    tags: list[dict[str, str]]
-
-
+@dataclass(frozen=True, eq=False)
 class BlendTile:
     """Sites whose blends are cheapest to compute together. Thread-safe."""
 
-    def __init__(self, batch: Batch, sites: Integers) -> None:
-        self.site_ids = [batch.site_ids[site] for site in sites.tolist()]
-        self._batch = batch
-        self._sites = sites
+    _site_ids: NDArray[np.bytes_]
+    # The sites' `UploadColumns.rows`.
+    rows: Integers
+    space: PreparedSpace
+    _build_recipients: Callable[[], Recipients]
+    _cell: int
 
-    def split(self) -> list["BlendTile"]:
-        """Return the two halves of this tile, or one tile if it has one site."""
-        parts = split_evenly(self._sites, -(-len(self._sites) // 2))
-        return [BlendTile(self._batch, sites) for sites in parts]
+    @property
+    def site_ids(self) -> list[str]:
+        return list(map(bytes.decode, self._site_ids.tolist()))
+
+    def create_blender(self) -> Blender:
+        return self.space.strategy.create_blender(self._build_recipients(), self._cell)
 
     def compute_blends(self) -> list[Blend]:
         """Return the blends of `site_ids` in their order, computed on the calling thread."""
-        space, blender, _, tags = self._batch
-        site_tags = [tags[site] for site in self._sites.tolist()]
-        return space.build_blends(self.site_ids, site_tags, blender.compute_tile(self._sites))
+        recipients = self._build_recipients()
+        tile = self.space.strategy.create_blender(recipients, self._cell).compute_tile()
+        return self.space.build_blends(self.site_ids, recipients.table, tile)
 
 
 def _convert_support(values: Floats) -> tuple[float, ...]:

@@ -4,26 +4,18 @@ Every node indexes every receipt. Work on whole arrays hardly holds the GIL, and
 """
 
 import hashlib
-import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, ReceiptColumns
-from protoblend.protocol.uploads import Upload
+from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, PayloadKey, ReceiptColumns
 from protoblend.rounds.shards import Shards, compute_shards
 
 _ROWS_PER_HASH_STEP = 65536
 
 Rows = NDArray[np.intp]
-
-
-class UploadKey(NamedTuple):
-    site_id: str
-    payload_round: int
-    digest: bytes
 
 
 class ReceiptIndex(NamedTuple):
@@ -34,9 +26,11 @@ class ReceiptIndex(NamedTuple):
     # Ascending in the order of the receipts' commits, which is nearly that of a segment.
     positions: NDArray[np.int32]
     shards: Shards
-    # Whether the upload has been loaded ahead of the close, and that upload or None.
-    is_prefetched: NDArray[np.bool_]
-    uploads: NDArray[np.object_]
+    # Whether an earlier receipt of the site in this round had been indexed.
+    is_replacement: NDArray[np.bool_]
+    # Whether this node holds the upload, and its `Description` or None. A row is never cleared.
+    is_held: NDArray[np.bool_]
+    descriptions: NDArray[np.object_]
 
     def find_rows(self, site_ids: Iterable[str]) -> Rows:
         """Return the rows of those of `site_ids` that took part in the round."""
@@ -51,18 +45,28 @@ class ReceiptIndex(NamedTuple):
     def list_site_ids(self, rows: Rows) -> list[str]:
         return list(map(bytes.decode, self.site_ids[rows].tolist()))
 
-    def attach_uploads(self, uploads: dict[str, Upload]) -> None:
-        """A concurrent merge copies the flags first, so they are set last."""
-        rows = self.find_rows(uploads)
-        self.uploads[rows] = np.fromiter(uploads.values(), object)
-        self.is_prefetched[rows] = True
+    def attach_uploads(self, rows: Rows, descriptions: NDArray[np.object_]) -> None:
+        """A concurrent reader takes the flags first, so they are set last."""
+        self.descriptions[rows] = descriptions
+        self.is_held[rows] = True
 
-    def list_prefetched_uploads(self) -> list[Upload]:
-        return list(itertools.compress(self.uploads, self.is_prefetched.tobytes()))
+    def copy_uploads(self, rows: Rows, source: "ReceiptIndex") -> Rows:
+        """Attach those uploads of `rows` that `source` holds too, and return the other rows.
 
-    def list_keys(self, rows: Rows) -> list[UploadKey]:
+        One that is stored again in a newer segment is left out, so that a worker's disk gets it.
+        """
+        if not len(source.site_ids):
+            return rows
+        names = self.site_ids[rows].astype(source.site_ids.dtype)
+        others = np.minimum(source.site_ids.searchsorted(names), len(source.site_ids) - 1)
+        is_equal = source.is_held[others] & (source.digests[others] == self.digests[rows])
+        is_equal &= source.payload_rounds[others] == self.payload_rounds[rows]
+        self.attach_uploads(rows[is_equal], source.descriptions[others[is_equal]])
+        return rows.compress(~is_equal)
+
+    def list_payload_keys(self, rows: Rows) -> list[PayloadKey]:
         rounds, digests = self.payload_rounds[rows].tolist(), self.digests[rows].tolist()
-        return list(map(UploadKey, self.list_site_ids(rows), rounds, digests))
+        return list(zip(rounds, digests, strict=True))
 
     def compute_input_digest(self) -> str:
         """Return what `protocol.rounds.compute_input_digest` does, without per-row objects."""
@@ -101,6 +105,7 @@ def convert_columns(columns: ReceiptColumns, first_position: int = 0) -> Receipt
         np.arange(first_position, first_position + len(columns.site_ids), dtype=np.int32),
         compute_shards(columns.site_ids),
         np.zeros(len(columns.site_ids), bool),
+        np.zeros(len(columns.site_ids), bool),
         np.empty(len(columns.site_ids), object),
     )
 
@@ -112,4 +117,8 @@ def merge_indexes(parts: Sequence[ReceiptIndex]) -> ReceiptIndex:
     site_ids, is_last = site_ids[order], np.ones(len(order), bool)
     is_last[:-1] = site_ids[:-1] != site_ids[1:]
     rows = order[is_last]
-    return ReceiptIndex(*(np.concatenate(column).take(rows) for column in zip(*parts, strict=True)))
+    index = ReceiptIndex(
+        *(np.concatenate(column).take(rows) for column in zip(*parts, strict=True))
+    )
+    index.is_replacement[np.diff(np.flatnonzero(is_last), prepend=-1) > 1] = True
+    return index

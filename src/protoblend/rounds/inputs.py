@@ -2,14 +2,15 @@
 
 While a round is open, the node prefetches the likely references and its own and standby shards, so
 that a close waits for little I/O. A prefetch only saves time: whatever it missed is read on demand.
-See journal/sharded-inputs.md.
+An index holds its uploads, and takes the unchanged ones from the previous round's index. So each is
+read and described only once. See journal/sharded-inputs.md.
 """
 
 import asyncio
 import collections
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,8 @@ import numpy as np
 from protoblend.aggregation import (
     SUPPORTED_ALGORITHM_VERSIONS,
     PreparedRound,
+    UploadColumns,
+    describe_uploads,
     predict_references,
     select_references,
     verify_version_once,
@@ -28,7 +31,7 @@ from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.parameters import FIRST_REFERENCE_VERSION, REFERENCE_COUNT_PARAMETER
 from protoblend.protocol.rounds import Manifest, RoundRecord
 from protoblend.protocol.sketches import SPACE
-from protoblend.protocol.uploads import Upload
+from protoblend.protocol.uploads import decode_canonical
 from protoblend.rounds.errors import LostUploadError, create_blend_expired_error
 from protoblend.rounds.index import (
     ReceiptIndex,
@@ -39,14 +42,12 @@ from protoblend.rounds.index import (
 )
 from protoblend.rounds.shards import OWNER_RANK, STANDBY_RANK, ShardRanks
 from protoblend.rounds.state_copy import StateCopy
-from protoblend.rounds.upload_cache import UploadCache
 from protoblend.runtime.tasks import release_gradually, spawn_task
 
 _RECEIPTS_PER_STEP = 16384
 _UPLOADS_PER_STEP = 1024
 # After a restart, a step mostly waits for the busy event loops of two nodes.
 _CONCURRENT_STEP_COUNT = 3
-_PREFETCHED_UPLOADS_PER_STEP = 8192
 # The shards are looked up again after this many, because a node that starts first owns them all.
 _MAX_UPLOADS_PER_PREFETCH = 32768
 # Holding a fleet of this size whole costs little, and spares a read for each site of another node.
@@ -58,6 +59,12 @@ _PREFETCH_INTERVAL_SECONDS = 1.0
 _MIN_PREFETCH_INTERVAL_SECONDS = 0.05
 _PREFETCH_DUTY_CYCLE = 0.01
 _PREFETCH_FRACTION_UNTIL_CLOSE = 0.25
+# A site that has replaced its upload will probably do so again. So such uploads are prefetched only
+# this long before the close: a margin, and a generous time for each.
+_REPLACEMENT_MARGIN_SECONDS = 2.0
+_SECONDS_PER_REPLACEMENT = 0.0002
+# After a close, the job takes the uploads that no prefetch saw from the round before.
+_PREVIOUS_INDEX_SECONDS = 30.0
 
 
 class RoundData(NamedTuple):
@@ -65,7 +72,7 @@ class RoundData(NamedTuple):
 
     record: RoundRecord
     receipts: ReceiptIndex
-    references: dict[str, Upload]
+    references: UploadColumns
     input_digest: str
     # The site of one lost reference, by its sketch's `SPACE`. Those spaces must not be computed.
     lost_spaces: dict[int, str]
@@ -89,17 +96,15 @@ class RoundInputs:
         self,
         copy: StateCopy,
         archive: ReceiptArchive,
-        cache: UploadCache,
         rank_shards: Callable[[], ShardRanks],
     ) -> None:
         self._copy = copy
         self._archive = archive
-        self._cache = cache
         self._rank_shards = rank_shards
         # The open round, and the newest closed one until it is loaded.
         self._partial_indexes: dict[int, _PartialIndex] = {}
         self._newest_index: tuple[RoundRecord, ReceiptIndex] | None = None
-        self._prefetched_round = 0
+        self._previous_index: ReceiptIndex | None = None
         # The round, the receipt count and the shards of the last complete prefetch.
         self._prefetched_version: object = None
         self._selection_seconds = 0.0
@@ -120,9 +125,8 @@ class RoundInputs:
         """Load the open round's uploads that this node will probably need at its close."""
         state, start_time = self._copy.state, time.monotonic()
         source, shard_ranks = state.open_round, self._rank_shards()
-        if self._prefetched_round != state.round:
-            self._prefetched_round = state.round
-            self._cache.start_generation()
+        if self._copy.get_seconds_since_close() > _PREVIOUS_INDEX_SECONDS:
+            self._replace_previous_index(None)
         reference_count = source.record.parameters.get(REFERENCE_COUNT_PARAMETER, math.inf)
         if len(state.sites) <= min(reference_count, _MAX_SITE_COUNT_HELD_WHOLE):
             shard_ranks = np.minimum(shard_ranks, STANDBY_RANK)
@@ -133,23 +137,26 @@ class RoundInputs:
         progress = min(len(source.site_ids) / max(closed.site_count if closed else 0, 1), 1.0)
         index = await self._index_open_round()
 
-        def select_rows() -> Rows:
-            """Return references and own shards before standby shards."""
+        sources, seconds = self._list_indexes(), self._copy.get_seconds_until_close()
+
+        def select_rows() -> tuple[Rows, bool]:
+            """Return references and own shards before standby shards, and whether that is all."""
             scale, ranks = _REFERENCE_MARGIN * progress, shard_ranks[index.shards]
             ranks[predict_references(source.record, index.sketches, scale)] = OWNER_RANK
-            is_needed = (ranks <= STANDBY_RANK) & ~index.is_prefetched
-            rows = index.sort_by_payload(np.flatnonzero(is_needed))
-            return rows.take(np.argsort(ranks[rows], kind="stable"))
+            rows = _copy_uploads(index, np.flatnonzero(ranks <= STANDBY_RANK), sources)
+            count = np.count_nonzero(is_replacement := index.is_replacement[rows])
+            is_early = seconds > _REPLACEMENT_MARGIN_SECONDS + _SECONDS_PER_REPLACEMENT * count
+            rows = index.sort_by_payload(rows[~is_replacement] if is_early else rows)
+            return rows.take(np.argsort(ranks[rows], kind="stable")), not (is_early and count)
 
-        all_rows = await asyncio.to_thread(select_rows)
+        all_rows, is_complete = await asyncio.to_thread(select_rows)
         self._selection_seconds = time.monotonic() - start_time
         rows = all_rows[:_MAX_UPLOADS_PER_PREFETCH]
-        async for uploads in self.iterate_uploads(index, rows, retain=True):
-            index.attach_uploads(uploads)
+        async for _ in self.iterate_uploads(index, rows, retain=True):
             if self._copy.state.open_round is not source:
                 return
         self._has_backlog = len(rows) < len(all_rows)
-        if not self._has_backlog:
+        if is_complete and not self._has_backlog:
             self._prefetched_version = version
 
     async def load_index(self, round_number: int) -> tuple[RoundRecord, ReceiptIndex]:
@@ -168,8 +175,7 @@ class RoundInputs:
         self._partial_indexes.pop(round_number, None)
         if round_number == self._copy.state.newest_closed_round:
             if self._newest_index is not None and self._newest_index[1] is not index:
-                # The previous index may be the last holder of a whole round's uploads.
-                spawn_task(release_gradually(self._newest_index[1].list_prefetched_uploads()))
+                self._replace_previous_index(self._newest_index[1])
             self._newest_index = source.record, index
         return source.record, index
 
@@ -179,18 +185,16 @@ class RoundInputs:
         if record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
             raise UnavailableError(f"this node lacks algorithm version {record.algorithm_version}")
 
-        async def load_references() -> tuple[dict[str, Upload], dict[int, str]]:
+        async def load_references() -> tuple[UploadColumns, dict[int, str]]:
             mask = await asyncio.to_thread(
                 select_references, record, SiteIds(index), index.sketches
             )
-            rows, references = np.flatnonzero(mask), {}
-            is_newest = round_number >= self._copy.state.round - 1
-            async for uploads in self.iterate_uploads(index, rows, retain=is_newest):
-                references.update(uploads)
+            rows, is_newest = np.flatnonzero(mask), round_number >= self._copy.state.round - 1
+            references = await self.load_uploads(index, rows, retain=is_newest)
             if len(references) == len(rows):
                 return references, {}
             spaces = SPACE.extract_values(index.sketches)
-            lost_rows = np.setdiff1d(rows, index.find_rows(references))
+            lost_rows = np.setdiff1d(rows, references.rows)
             lost = spaces[lost_rows]
             if record.algorithm_version < FIRST_REFERENCE_VERSION or np.isin(spaces, lost).all():
                 raise LostUploadError(round_number)
@@ -201,29 +205,34 @@ class RoundInputs:
         )
         return RoundData(record, index, references, input_digest, lost_spaces)
 
-    async def load_uploads(self, index: ReceiptIndex, site_ids: Iterable[str]) -> dict[str, Upload]:
-        """Return the uploads of `site_ids`, except lost ones. Raises `UnavailableError`."""
-        batches = self.iterate_uploads(index, index.find_rows(site_ids))
-        return {site_id: upload async for batch in batches for site_id, upload in batch.items()}
+    async def load_uploads(
+        self, index: ReceiptIndex, rows: Rows, *, retain: bool = False
+    ) -> UploadColumns:
+        """Return the uploads of `rows`, except lost ones. Raises `UnavailableError`."""
+        batches = self.iterate_uploads(index, rows, retain=retain)
+        return UploadColumns.concatenate([batch async for batch in batches])
 
     async def iterate_uploads(
         self, index: ReceiptIndex, rows: Rows, *, retain: bool = False
-    ) -> AsyncIterator[dict[str, Upload]]:
-        """Yield the uploads of `rows` in batches, except lost ones. Raises `UnavailableError`."""
-        is_prefetched = index.is_prefetched[rows]
-        prefetched_rows, rows = rows[is_prefetched], rows[~is_prefetched]
-        for start in range(0, len(prefetched_rows), _PREFETCHED_UPLOADS_PER_STEP):
-            batch = prefetched_rows[start : start + _PREFETCHED_UPLOADS_PER_STEP]
-            yield dict(zip(index.list_site_ids(batch), index.uploads[batch].tolist(), strict=True))
+    ) -> AsyncIterator[UploadColumns]:
+        """Like `load_uploads`, in batches. With `retain`, `index` holds the uploads afterwards."""
+        missing_rows, sources = rows[~index.is_held[rows]], self._list_indexes()
+        for start in range(0, len(missing_rows), _RECEIPTS_PER_STEP):
+            _copy_uploads(index, missing_rows[start : start + _RECEIPTS_PER_STEP], sources)
             await asyncio.sleep(0)
-        rows = index.sort_by_payload(rows)
+        is_held = index.is_held[rows]
+        held_rows, rows = rows[is_held], index.sort_by_payload(rows[~is_held])
+        if len(held_rows):
+            yield UploadColumns(index.site_ids[held_rows], index.descriptions[held_rows], held_rows)
         if len(rows) > _UPLOADS_PER_STEP:
-            rows = await self._cache.sort_by_offset(index, rows)
-        loads = collections.deque[asyncio.Task[dict[str, Upload]]]()
+            # The order of a round's receipts says nothing about where its unchanged uploads are.
+            keys = index.payload_rounds[rows], index.digests[rows]
+            rows = rows.take(await self._copy.find_read_order(*keys))
+        loads = collections.deque[asyncio.Task[UploadColumns]]()
         try:
             for start in range(0, len(rows), _UPLOADS_PER_STEP):
-                keys = index.list_keys(rows[start : start + _UPLOADS_PER_STEP])
-                loads.append(spawn_task(self._cache.load_uploads(keys, retain=retain)))
+                batch = rows[start : start + _UPLOADS_PER_STEP]
+                loads.append(spawn_task(self._read_uploads(index, batch, retain)))
                 if len(loads) == _CONCURRENT_STEP_COUNT:
                     yield await loads.popleft()
             while loads:
@@ -231,6 +240,29 @@ class RoundInputs:
         finally:
             for load in loads:
                 load.cancel()
+
+    async def _read_uploads(self, index: ReceiptIndex, rows: Rows, retain: bool) -> UploadColumns:
+        keys = index.list_payload_keys(rows)
+        payloads = await self._copy.read_uploads(keys, retain=retain)
+        rows = rows[[digest in payloads for _, digest in keys]]
+        uploads = [decode_canonical(payloads[digest]) for _, digest in keys if digest in payloads]
+        descriptions = describe_uploads(uploads)
+        if retain:
+            index.attach_uploads(rows, descriptions)
+        await asyncio.sleep(0)
+        return UploadColumns(index.site_ids[rows], descriptions, rows)
+
+    def _list_indexes(self) -> list[ReceiptIndex]:
+        """Return the indexes that hold uploads."""
+        indexes = [partial.receipts for partial in self._partial_indexes.values()]
+        indexes += [self._newest_index[1]] if self._newest_index else []
+        return indexes if self._previous_index is None else [*indexes, self._previous_index]
+
+    def _replace_previous_index(self, index: ReceiptIndex | None) -> None:
+        """The dropped index may be the last holder of a whole round's uploads."""
+        if (dropped := self._previous_index) is not None:
+            spawn_task(release_gradually(dropped.descriptions[dropped.is_held].tolist()))
+        self._previous_index = index
 
     async def _index_open_round(self) -> ReceiptIndex:
         state = self._copy.state
@@ -256,3 +288,11 @@ class RoundInputs:
             parts.append(convert_columns(source.get_effective_columns(start, stop), start))
             await asyncio.sleep(0)
         return _PartialIndex(source, row_count, await asyncio.to_thread(merge_indexes, parts))
+
+
+def _copy_uploads(index: ReceiptIndex, rows: Rows, sources: list[ReceiptIndex]) -> Rows:
+    """Attach the uploads of `rows` that `sources` hold, and return the rows that still lack one."""
+    rows = rows[~index.is_held[rows]]
+    for source in sources:
+        rows = rows if source is index else index.copy_uploads(rows, source)
+    return rows

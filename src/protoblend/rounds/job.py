@@ -12,10 +12,9 @@ from typing import Protocol
 
 import numpy as np
 
-from protoblend.aggregation import BlendTile
+from protoblend.aggregation import BlendTile, UploadColumns
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.uploads import Upload
 from protoblend.rounds.board import Board, Entries
 from protoblend.rounds.errors import LostUploadError
 from protoblend.rounds.inputs import RoundInputs
@@ -66,11 +65,11 @@ class RoundJob:
         self._inputs = inputs
         self._pool = pool
         self._listener = listener
-        # The requested sites that have no blend yet, and the number of `keep_running` blocks.
-        self._awaited_ids: set[str] = set()
+        # The rows of requested sites without a blend, and the number of `keep_running` blocks.
+        self._awaited_rows: set[int] = set()
         self._hold_count = 0
         self._first_pass_time = math.inf
-        self._queue = TileQueue()
+        self._queue = TileQueue(0)
         self._running_tile_count = 0
         self._assigned_shards = NO_SHARDS
         # The shards whose sites are all in tiles.
@@ -110,9 +109,11 @@ class RoundJob:
 
     def request_blends(self, site_ids: list[str]) -> None:
         """Compute the blends of these waiting sites first. They must be in the round."""
-        for site_id in self.select_missing(site_ids):
-            self._awaited_ids.add(site_id)
-            self._queue.request_site(site_id)
+        assert self.board is not None
+        rows = self.board.find_rows(site_ids)
+        rows = rows[~self.board.mark_published(rows)]
+        self._awaited_rows.update(rows.tolist())
+        self._queue.request_rows(rows)
         self._work_signal.notify()
         self._plan_signal.notify()
 
@@ -152,13 +153,13 @@ class RoundJob:
         self._is_retired = True
         self._is_first_pass_over.set()
         # A pool whose kernel failed its check never runs, and the job would hold its data for ever.
-        if self.loaded is None and not (self._awaited_ids or self._hold_count):
+        if self.loaded is None and not (self._awaited_rows or self._hold_count):
             self.task.cancel()
         self._work_signal.notify()
         self._plan_signal.notify()
 
     async def _run_job(self) -> None:
-        await self._retry_step(self._prepare_round, self._awaited_ids)
+        await self._retry_step(self._prepare_round, self._awaited_rows)
         if self.loaded is None:
             return
         # Each thread has a second tile queued, so that it does not wait for a busy event loop.
@@ -177,7 +178,7 @@ class RoundJob:
             with contextlib.suppress(asyncio.CancelledError):
                 task.result()
         self._kernel_failures.clear()
-        self.loaded, self._queue = None, TileQueue()
+        self.loaded, self._queue = None, TileQueue(0)
         self._is_attempted.set()
         self._end_first_pass()
 
@@ -186,18 +187,16 @@ class RoundJob:
         self._is_first_pass_over.set()
         self._listener.record_progress()
 
-    async def _retry_step(
-        self, step: Callable[[], Awaitable[None]], site_ids: Collection[str]
-    ) -> None:
+    async def _retry_step(self, step: Callable[[], Awaitable[None]], rows: Collection[int]) -> None:
         """Call `step` until it succeeds or the job is retired.
 
-        Each failure is passed to the waiting sites among `site_ids`, which can ask another node.
+        Each failure is passed to the waiting sites among `rows`, which can ask another node.
         """
         delay_seconds, last_detail = _MIN_RETRY_SECONDS, None
         while True:
             start_time = time.monotonic()
             # A site that asks during another check of a loss may have resent the lost upload.
-            earlier_ids = set(site_ids) if self.is_lost else site_ids
+            earlier_rows = set(rows) if self.is_lost else rows
             try:
                 await step()
                 self._kernel_failures.pop(step, None)
@@ -216,13 +215,13 @@ class RoundJob:
             self.is_started = True
             self._end_first_pass()
             self._fail_requests(
-                site_ids if self._is_retired else earlier_ids, ProblemError(code, detail)
+                rows if self._is_retired else earlier_rows, ProblemError(code, detail)
             )
             if self._is_retired:
                 return
             if self.is_lost:
                 await asyncio.sleep(max(_MIN_RETRY_SECONDS, time.monotonic() - start_time))
-                if not site_ids:
+                if not rows:
                     await self._plan_signal.wait(_LOST_RETRY_SECONDS)
             else:
                 await asyncio.sleep(delay_seconds)
@@ -235,6 +234,7 @@ class RoundJob:
             if self.board is None:
                 _, index = await self._inputs.load_index(self.round)
                 self.board, self.is_started = Board(self.round, index.site_ids), True
+                self._queue = TileQueue(len(index.site_ids))
                 self._listener.record_progress()
             data = await self._inputs.load_round(self.round)
             self.load_seconds = time.monotonic() - start_time
@@ -249,13 +249,13 @@ class RoundJob:
     async def _plan_tiles(self, loaded: LoadedRound) -> None:
         """Other nodes' sites accumulate while tiles are awaited, which makes their tiles fuller."""
         queue = self._queue
-        while not self._is_retired or queue.unplanned_site_ids or self._hold_count:
+        while not self._is_retired or queue.unplanned_rows or self._hold_count:
             if self._planned_shards is not self._assigned_shards and not self._is_retired:
                 step = functools.partial(self._plan_assigned_sites, loaded)
-                await self._retry_step(step, queue.unplanned_site_ids)
-            elif queue.unplanned_site_ids and not queue.has_awaited_tiles:
+                await self._retry_step(step, queue.unplanned_rows)
+            elif queue.unplanned_rows and not queue.has_awaited_tiles:
                 step = functools.partial(self._plan_requested_sites, loaded)
-                await self._retry_step(step, queue.unplanned_site_ids)
+                await self._retry_step(step, queue.unplanned_rows)
             else:
                 await self._plan_signal.wait(_IDLE_TIMEOUT_SECONDS)
         self._is_planning_finished = True
@@ -267,29 +267,33 @@ class RoundJob:
             queue.drop_unawaited_tiles()
             self._planned_shards = NO_SHARDS.copy()
         rows = np.flatnonzero((shards & ~self._planned_shards)[loaded.receipts.shards])
-        uploads: dict[str, Upload] = {}
+        rows = rows[~queue.mark_planned(rows)]
+        batches: list[UploadColumns] = []
         plan_time = start_time + _PARTIAL_PLAN_INTERVAL_SECONDS
         async for batch in self._inputs.iterate_uploads(loaded.receipts, rows, retain=True):
             # A node that starts before the others owns all shards for a moment.
             if (shards & ~self._assigned_shards).any() or self._is_retired:
                 return
-            uploads.update(item for item in batch.items() if not queue.is_planned(item[0]))
+            batches.append(batch)
             if time.monotonic() > plan_time and not queue.has_tiles:
-                queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=False)
-                self._work_signal.notify()
-                uploads, plan_time = {}, time.monotonic() + _PARTIAL_PLAN_INTERVAL_SECONDS
-        queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=False)
+                await self._plan_batches(loaded, batches)
+                batches, plan_time = [], time.monotonic() + _PARTIAL_PLAN_INTERVAL_SECONDS
+        await self._plan_batches(loaded, batches)
         self._planned_shards = shards
         self.plan_seconds += time.monotonic() - start_time
+
+    async def _plan_batches(self, loaded: LoadedRound, batches: list[UploadColumns]) -> None:
+        tiles = await loaded.plan_tiles(UploadColumns.concatenate(batches))
+        self._queue.add_tiles(tiles, is_requested=False)
         self._work_signal.notify()
 
     async def _plan_requested_sites(self, loaded: LoadedRound) -> None:
-        self._queue.unplanned_site_ids.intersection_update(self._awaited_ids)
-        awaited_site_ids = self._queue.unplanned_site_ids.copy()
-        uploads = await loaded.load_uploads(awaited_site_ids)
-        lost_ids = awaited_site_ids - uploads.keys()
-        self._queue.unplanned_site_ids.difference_update(lost_ids)
-        self._fail_requests(lost_ids, LostUploadError(self.round))
+        self._queue.unplanned_rows.intersection_update(self._awaited_rows)
+        rows = self._queue.unplanned_rows.copy()
+        uploads = await loaded.load_uploads(np.fromiter(rows, np.intp))
+        lost_rows = rows.difference(uploads.rows.tolist())
+        self._queue.unplanned_rows.difference_update(lost_rows)
+        self._fail_requests(lost_rows, LostUploadError(self.round))
         if uploads:
             self._queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=True)
             self._work_signal.notify()
@@ -297,11 +301,13 @@ class RoundJob:
     async def _compute_tiles(self, *, only_if_awaited: bool) -> None:
         while True:
             tile = self._queue.take_tile(only_if_awaited=only_if_awaited or self._is_retired)
-            if self._queue.unplanned_site_ids and not self._queue.has_awaited_tiles:
+            if self._queue.unplanned_rows and not self._queue.has_awaited_tiles:
                 self._plan_signal.notify()
             if tile is not None:
                 self._running_tile_count += 1
-                await self._retry_step(functools.partial(self._compute_tile, tile), tile.site_ids)
+                await self._retry_step(
+                    functools.partial(self._compute_tile, tile), tile.rows.tolist()
+                )
                 self._running_tile_count -= 1
             elif self._is_planning_finished:
                 return
@@ -314,14 +320,15 @@ class RoundJob:
         board = self.board
         assert board is not None
         board.publish_entries(await self._pool.run(_write_tile, board, tile))
-        self._awaited_ids.difference_update(tile.site_ids)
-        self.computed_count += len(tile.site_ids)
+        self._awaited_rows.difference_update(tile.rows.tolist())
+        self.computed_count += len(tile.rows)
         self._listener.record_progress()
 
-    def _fail_requests(self, site_ids: Iterable[str], error: ProblemError) -> None:
-        if failed_ids := self._awaited_ids.intersection(site_ids):
-            self._awaited_ids.difference_update(failed_ids)
-            self._listener.fail_requests(self.round, list(failed_ids), error)
+    def _fail_requests(self, rows: Iterable[int], error: ProblemError) -> None:
+        if self.board and (failed_rows := self._awaited_rows.intersection(rows)):
+            self._awaited_rows.difference_update(failed_rows)
+            site_ids = self.board.list_site_ids(np.fromiter(failed_rows, np.intp))
+            self._listener.fail_requests(self.round, site_ids, error)
 
 
 def _write_tile(board: Board, tile: BlendTile) -> Entries:

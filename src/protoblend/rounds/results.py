@@ -79,8 +79,10 @@ class RoundResults:
         for start in range(0, len(rows), _ROWS_PER_READ):
             read_rows = rows[start : start + _ROWS_PER_READ]
             async for uploads in self._inputs.iterate_uploads(index, read_rows):
-                async for batch in iterate_batches(uploads.items(), _UPLOADS_PER_BATCH):
-                    yield dict(batch)
+                for first in range(0, len(uploads), _UPLOADS_PER_BATCH):
+                    batch = uploads.select_sites(slice(first, first + _UPLOADS_PER_BATCH))
+                    yield dict(zip(batch, batch.list_uploads(), strict=True))
+                    await asyncio.sleep(0)
 
     async def iterate_latest_uploads(
         self, state: ClusterState, site_ids: Iterable[str]

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from protoblend.aggregation import golden, references, sites, verify_golden_digest
+from protoblend.aggregation import columns, golden, references, sites, verify_golden_digest
 from protoblend.aggregation.peer import blender, cold_start, rule, space
 from protoblend.aggregation.peer.blending import cohort_ranges, tiles
 from protoblend.aggregation.peer.cold_start import list_required_tags
@@ -47,7 +47,7 @@ def test_digest_depends_on_parameter(monkeypatch, name):
         (rule, "compute_distance_limits", lambda scale, noise, _: np.full(len(noise), 4 * scale)),
         (space_statistics, "_MIN_COARSE_PEER_COUNT", 10_000),
         (space_statistics, "_COARSE_SITE_SHARE", 0.0),
-        (sites, "PEERS_ONLY_TAG", "unused"),
+        (columns, "PEERS_ONLY_TAG", "unused"),
         (cold_start, "list_required_tags", lambda tags, f=list_required_tags: f(tags)[:1]),
         (rule, "_BANDWIDTH_GROWTH", 1.0),
         (rule, "_SUFFICIENT_EVIDENCE", 5.0),

@@ -64,8 +64,7 @@ def test_any_batches_from_the_reference_set_give_the_same_blends(uploads, varian
             blend
             for batch in range(batch_count)
             for tile in prepared.plan_tiles(dict(items[batch::batch_count]), 2)
-            for half in tile.split()
-            for blend in half.compute_blends()
+            for blend in tile.compute_blends()
         ]
         assert digest_blends(blends) == expected
 

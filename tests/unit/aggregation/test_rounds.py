@@ -139,5 +139,5 @@ def test_unknown_algorithm_version_is_refused():
 )
 def test_inconsistent_upload_is_refused(fields):
     upload = msgspec.structs.replace(create_upload("a", [0, 1], [5, 5], np.eye(2)), **fields)
-    with pytest.raises(ValueError, match="one row of 2"):
+    with pytest.raises(ValueError, match=r"one row of 2|classes do not ascend"):
         prepare_round({"site": upload})

@@ -1,6 +1,8 @@
 """A node that holds a part of a round computes the blends of the whole round."""
 
 import asyncio
+import math
+import time
 
 import msgspec
 import numpy as np
@@ -10,7 +12,13 @@ from hypothesis import strategies as st
 
 from protoblend.aggregation import PreparedRound
 from protoblend.control.archive.reader import LostRecordsError
-from protoblend.control.state.commands import CommitReceipts, IssueTokens, NewReceipt, TokenRecord
+from protoblend.control.state.commands import (
+    CommitReceipts,
+    IssueTokens,
+    NewReceipt,
+    TokenRecord,
+    UnchangedReceipt,
+)
 from protoblend.protocol.rounds import ReceiptColumns, compute_input_digest
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import (
@@ -23,12 +31,11 @@ from protoblend.replication.disk import StoreRequest
 from protoblend.rounds import inputs as inputs_module
 from protoblend.rounds import loaded as loaded_module
 from protoblend.rounds.errors import LostUploadError
-from protoblend.rounds.index import UploadKey, convert_columns, merge_indexes
+from protoblend.rounds.index import convert_columns, merge_indexes
 from protoblend.rounds.inputs import RoundInputs
 from protoblend.rounds.loaded import LoadedRound
 from protoblend.rounds.pool import ComputePool
 from protoblend.rounds.shards import STANDBY_RANK, compute_shard, get_shard_map
-from protoblend.rounds.upload_cache import UploadCache
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 from protoblend.storage.segments import SegmentKey
 from tests.support.cluster import wait_until
@@ -46,9 +53,11 @@ class Node:
         node = cluster.nodes["c"]
         self.reader, self.read_digests, self.lost_digests = node.reader, [], set()
         self.ranks = get_shard_map(frozenset(node_names)).rank_shards("c")
-        copy = SharedStateCopy(node.follower, self)
-        self.cache = UploadCache(copy)
-        self.inputs = RoundInputs(copy, node.archive, self.cache, lambda: self.ranks)
+        self.copy = SharedStateCopy(node.follower, self)
+        self.inputs = RoundInputs(self.copy, node.archive, lambda: self.ranks)
+
+    def set_conditions(self, **fields):
+        self.copy.conditions = msgspec.structs.replace(self.copy.conditions, **fields)
 
     async def read_uploads(self, keys, retain):
         digests = [digest for _, digest in keys]
@@ -110,23 +119,49 @@ async def test_a_node_prefetches_only_the_references_and_its_shards(cluster):
     node = Node(cluster, "abcdefghijkl")
     held_site_ids = [site_id for site_id in SITE_IDS if node.get_rank(site_id) <= STANDBY_RANK]
     await node.inputs.prefetch_uploads()
-    assert len(node.cache) <= len(held_site_ids) + 3 * REFERENCE_COUNT < len(SITE_IDS) / 2
+    assert len(node.read_digests) <= len(held_site_ids) + 3 * REFERENCE_COUNT < len(SITE_IDS) / 2
     await cluster.close_round()
     node.read_digests.clear()
     assert len(await (await node.load_round()).compute_blends(held_site_ids)) == len(held_site_ids)
     assert node.read_digests == []
 
 
-async def test_an_unchanged_upload_is_read_once_and_that_of_an_absent_site_expires(cluster):
+async def repeat_uploads(cluster, round_number, site_ids):
+    receipts = [UnchangedReceipt(site_id, 1, 1, round_number - 1, 1) for site_id in site_ids]
+    await cluster.submit(CommitReceipts(round=round_number, epoch=0, new=[], unchanged=receipts))
+
+
+@pytest.mark.parametrize("is_prefetched", [False, True])
+async def test_an_unchanged_upload_is_read_once_and_that_of_an_absent_site_expires(
+    cluster, is_prefetched
+):
     node = Node(cluster, "c")
-    await cluster.close_round()
+    for round_number in 1, 2, 3:
+        if round_number > 1:
+            await repeat_uploads(cluster, round_number, SITE_IDS[:50])
+        if is_prefetched:
+            await node.inputs.prefetch_uploads()
+        await cluster.close_round()
+        _, index = await node.inputs.load_index(round_number)
+        rows = index.find_rows([*SITE_IDS, "site-", "site-1000", "z"])
+        assert len(await node.inputs.load_uploads(index, rows, retain=True)) == len(index.site_ids)
+    assert (len(node.read_digests), len(index.site_ids)) == (len(SITE_IDS), 50)
     _, index = await node.inputs.load_index(1)
-    keys = index.list_keys(index.find_rows(["site-1", "site-2", "site-", "site-1000", "z"]))
-    await node.cache.load_uploads(keys, retain=True)
-    for _ in range(2):
-        node.cache.start_generation()
-        await node.cache.load_uploads(keys[:1], retain=True)
-    assert (len(node.read_digests), len(node.cache)) == (2, 1)
+    assert len(await node.inputs.load_uploads(index, index.find_rows(SITE_IDS))) == len(SITE_IDS)
+    assert len(node.read_digests) == 2 * len(SITE_IDS) - 50
+
+
+async def test_a_replaced_upload_is_prefetched_only_near_the_close(cluster):
+    node = Node(cluster, "c")
+    node.set_conditions(close_time=math.inf)
+    for sequence in range(2, 5):
+        await node.inputs.prefetch_uploads()
+        await commit_uploads(cluster, SITE_IDS[:10], sequence)
+    await node.inputs.prefetch_uploads()
+    assert len(node.read_digests) == len(SITE_IDS)
+    node.set_conditions(close_time=time.monotonic() + 1)
+    await node.inputs.prefetch_uploads()
+    assert len(node.read_digests) == len(SITE_IDS) + 10
 
 
 async def test_a_lost_upload_costs_other_sites_their_blends_only_if_it_is_a_reference(cluster):
@@ -134,11 +169,11 @@ async def test_a_lost_upload_costs_other_sites_their_blends_only_if_it_is_a_refe
     data = await Node(cluster, "abc").inputs.load_round(1)
     other_site_id = min(set(SITE_IDS) - data.references.keys())
     rows = data.receipts.find_rows([other_site_id, min(data.references)])
-    other, reference = data.receipts.list_keys(rows)
-    (node := Node(cluster, "abc")).lost_digests.add(other.digest)
+    other, reference = data.receipts.digests[rows].tolist()
+    (node := Node(cluster, "abc")).lost_digests.add(other)
     blends = await (await node.load_round()).compute_blends(SITE_IDS)
     assert {blend.site_id for blend in blends} == set(SITE_IDS) - {other_site_id}
-    (node := Node(cluster, "abc")).lost_digests.add(reference.digest)
+    (node := Node(cluster, "abc")).lost_digests.add(reference)
     with pytest.raises(LostUploadError):
         await node.load_round()
 
@@ -167,7 +202,7 @@ async def test_references_and_own_shards_are_prefetched_before_standby_shards(cl
     monkeypatch.setattr(inputs_module, "_MAX_UPLOADS_PER_PREFETCH", 70)
     node = Node(cluster, "abc")
     await node.inputs.prefetch_uploads()
-    assert len(node.cache) == 70
+    assert len(node.read_digests) == 70
     await cluster.close_round()
     node.read_digests.clear()
     own_site_ids = [site_id for site_id in SITE_IDS if node.get_rank(site_id) < STANDBY_RANK]
@@ -177,12 +212,15 @@ async def test_references_and_own_shards_are_prefetched_before_standby_shards(cl
 
 async def test_a_worker_stores_an_upload_again_when_it_moves_to_a_newer_segment(cluster):
     worker = await cluster.start_node("worker")
-    cache = UploadCache(worker.reader)
+    inputs = RoundInputs(SharedStateCopy(worker.follower, worker.reader), worker.archive, None)
+    _, index = await inputs.load_index(1)
+    rows = index.find_rows(["site-1"])
     _, digest = worker.follower.state.open_round.get_payload_key("site-1")
     store, new_key = cluster.nodes["a"].store, SegmentKey("uploads", 2)
     store.append(new_key, store.read(SegmentKey("uploads", 1), [digest]))
-    for payload_round in (1, 2):
-        await cache.load_uploads([UploadKey("site-1", payload_round, digest)], retain=True)
+    await inputs.load_uploads(index, rows, retain=True)
+    moved = ReceiptColumns(index.site_ids, index.digests, index.sketches, index.payload_rounds + 1)
+    await inputs.load_uploads(convert_columns(moved), rows, retain=True)
     await wait_until(lambda: worker.store.list_digests(new_key) == {digest}, interval_seconds=0.01)
 
 
@@ -206,14 +244,16 @@ async def test_a_lost_reference_costs_only_its_space_until_it_is_restored(
     expected = set(await (await Node(cluster, "abc").load_round()).compute_blends(SITE_IDS))
     data = await Node(cluster, "abc").inputs.load_round(1)
     lost_site_id = min(data.references.keys() & site_ids[lost_space])
-    (reference,) = data.receipts.list_keys(data.receipts.find_rows([lost_site_id]))
-    (node := Node(cluster, "abc")).lost_digests.add(reference.digest)
+    (reference,) = data.receipts.digests[data.receipts.find_rows([lost_site_id])].tolist()
+    (node := Node(cluster, "abc")).lost_digests.add(reference)
     loaded = await node.load_round()
     unaffected = {blend for blend in expected if blend.site_id not in site_ids[lost_space]}
     assert any(blend.classes for blend in unaffected)
     for _ in range(2):
         assert set(await loaded.compute_blends(SITE_IDS)) == unaffected
-        tiles = await loaded.plan_tiles(await node.inputs.load_uploads(data.receipts, SITE_IDS))
+        tiles = await loaded.plan_tiles(
+            await node.inputs.load_uploads(data.receipts, np.arange(len(SITE_IDS)))
+        )
         assert {blend for tile in tiles for blend in tile.compute_blends()} == unaffected
         with pytest.raises(LostUploadError):
             await loaded.explain_blend(site_ids[lost_space][0], 0)

@@ -6,6 +6,7 @@ import gc
 import weakref
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -19,7 +20,6 @@ from protoblend.rounds import inputs, scheduler, state_copy
 from protoblend.rounds import job as job_module
 from protoblend.rounds.pool import ComputePool
 from protoblend.rounds.shards import get_shard_map
-from protoblend.rounds.upload_cache import UploadCache
 from tests.support.cluster import wait_until
 from tests.support.scripted import Clock, Gate, ScriptedCluster
 from tests.support.state_copies import SharedStateCopy
@@ -45,9 +45,7 @@ class ComputeNode:
         node = cluster.nodes["c"]
         self.copy = SharedStateCopy(node.follower, node.reader)
         ranks = get_shard_map(frozenset("abc")).rank_shards("c")
-        self.inputs = inputs.RoundInputs(
-            self.copy, node.archive, UploadCache(self.copy), lambda: ranks
-        )
+        self.inputs = inputs.RoundInputs(self.copy, node.archive, lambda: ranks)
         self.nodes = {name: SimpleNamespace(computed_round=0) for name in "abc"}
         self.is_verified = asyncio.Event()
         self.is_verified.set()
@@ -93,7 +91,9 @@ class ComputeNode:
 
     async def load_digest(self, site_id):
         _, index = await self.inputs.load_index(1)
-        return compute_upload_digest((await self.inputs.load_uploads(index, [site_id]))[site_id])
+        return compute_upload_digest(
+            (await self.inputs.load_uploads(index, index.find_rows([site_id])))[site_id]
+        )
 
     def _prepare_round(self, record, references, input_digest, thread_count):
         receipts = self.copy.state.get_unsealed_receipts(record.round)
@@ -103,10 +103,12 @@ class ComputeNode:
         def plan_tiles(uploads, thread_count):
             for site_id, upload in uploads.items():
                 assert compute_upload_digest(upload) == receipts.get_payload_key(site_id)[1].hex()
+            rows = dict(zip(uploads, uploads.rows.tolist(), strict=True))
             tiles = [sorted(uploads)[start : start + 2] for start in range(0, len(uploads), 2)]
             return [
                 SimpleNamespace(
-                    site_ids=tile, compute_blends=functools.partial(compute_blends, tile)
+                    rows=np.array([rows[site_id] for site_id in tile]),
+                    compute_blends=functools.partial(compute_blends, tile),
                 )
                 for tile in tiles
             ]
@@ -130,7 +132,7 @@ async def node(tmp_path, monkeypatch):
 
 
 async def test_waiting_sites_come_first_and_no_site_is_computed_twice(node):
-    own_site, other_site = sorted(list_owned_sites("c"))[0], list_owned_sites("a")[0]
+    own_site, other_site = sorted(list_owned_sites("c"))[-1], list_owned_sites("a")[0]
     run, plans = node.pool.run, []
 
     async def run_slow_tiles(function, *arguments):

@@ -101,15 +101,13 @@ class FedApaSpace:
 class FedApaBlender:
     """Replaces the fleet mean by the softmax blend for each class that a site holds."""
 
-    def __init__(self, space: FedApaSpace, recipients: Recipients, thread_count: int) -> None:
+    def __init__(self, space: FedApaSpace, recipients: Recipients, cell: int) -> None:
         self._space = space
         self._table, self._reference_indices = recipients
-        self._means = FedProtoBlender(space.means, recipients, thread_count)
+        self._means = FedProtoBlender(space.means, recipients, cell)
 
-    def split_tiles(self, tile_size: int) -> list[Integers]:
-        return self._means.split_tiles(tile_size)
-
-    def compute_tile(self, sites: Integers) -> TileBlends:
+    def compute_tile(self) -> TileBlends:
+        sites = np.arange(len(self._reference_indices))
         return self._blend_sites(sites, np.empty((CLASS_COUNT, 0)))
 
     def explain_site(self, site: int) -> list[ClassPeers]:
@@ -144,7 +142,7 @@ class FedApaBlender:
             variances=np.empty(len(sites)),
             explained_distances=explained_distances,
         )
-        blends = self._means.compute_tile(sites)
+        blends = space.means.repeat_blend(len(sites))
         queries = allocate_queries(len(sites), space.panels.rows.quantizer)
         _blend_softmax(
             space.panels,

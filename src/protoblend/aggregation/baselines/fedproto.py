@@ -15,7 +15,6 @@ from protoblend.aggregation.sites import (
     TileBlends,
     allocate_tile,
     invert_shared_counts,
-    split_evenly,
 )
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -66,15 +65,12 @@ class ClassMeans:
 class FedProtoBlender:
     """Gives every recipient the same blend, which includes a reference site's own prototypes."""
 
-    def __init__(self, means: ClassMeans, recipients: Recipients, thread_count: int) -> None:
+    def __init__(self, means: ClassMeans, recipients: Recipients, cell: int) -> None:
         self._means = means
         self._site_count = len(recipients.reference_indices)
 
-    def split_tiles(self, tile_size: int) -> list[Integers]:
-        return split_evenly(np.arange(self._site_count), tile_size)
-
-    def compute_tile(self, sites: Integers) -> TileBlends:
-        return self._means.repeat_blend(len(sites))
+    def compute_tile(self) -> TileBlends:
+        return self._means.repeat_blend(self._site_count)
 
     def explain_site(self, site: int) -> list[ClassPeers]:
         return self._means.explain_blend()

@@ -6,12 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.native.jit import start_call
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.fleet import Fleet
 from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
+from protoblend.aggregation.peer.planning import TAGS_ONLY_CELL
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.local_scales import Candidates, LocalScales, ScaleQueries
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
@@ -39,10 +39,6 @@ from protoblend.aggregation.sites import (
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 
-# The cell of a site that has no row to search with.
-_TAGS_ONLY_CELL = -1
-# A tile of one cell may have this many times TILE_SIZE sites, which share the packing of its rows.
-_CELL_TILE_FACTOR = 4
 _OTHER_TYPE_REASON = "the similar holders have other room types than the site"
 _REJECTED_REASON = "the similar holders look faulty: their classes are much too far apart"
 
@@ -51,43 +47,22 @@ _Replacement = tuple[int, Tile, int]
 
 
 class PeerBlender:
-    """Blends some recipients of `space`. See `rule` for the weights, `blending` for the steps."""
+    """Blends recipients of one `cell`. See `rule` for the weights, `blending` for the steps."""
 
-    def __init__(self, space: PeerSpace, recipients: Recipients, thread_count: int) -> None:
-        self._space, self._thread_count = space, thread_count
-        self._table, self._reference_indices = table, indices = recipients
+    def __init__(self, space: PeerSpace, recipients: Recipients, cell: int) -> None:
+        self._space, self._cell = space, cell
+        self._table, self._reference_indices = table, _ = recipients
         self._parameters = parameters = space.fleet.parameters
-        if types := space.room_types:
-            get_types = start_call(
-                lambda: types.infer_types(recipients, thread_count), thread_count
-            )
         self._rows = list_uploaded_rows(table, parameters)
         self._inverse_counts = invert_counts(table.sample_counts)
         self._noise = noise = compute_noise(self._rows.weights, self._inverse_counts)
         self._has_classes, self._has_mean = noise > 0, table.mean_addresses != 0
-        self._relative_noise = noise = noise / space.typical_noise
-        cells = (
-            space.cells.find_cells(self._rows, indices, noise, thread_count) if space.cells else 0
-        )
-        self._cells = np.where(self._has_classes | self._has_mean, cells, _TAGS_ONLY_CELL)
-        if types:
-            self._room_types = get_types()
+        self._relative_noise = noise / space.typical_noise
+        if space.room_types:
+            self._room_types = space.room_types.infer_types(recipients)
 
-    def split_tiles(self, tile_size: int) -> list[Integers]:
-        sort_keys = self._cells
-        if self._space.cells:
-            # Sites without classes are compared by one row, and prefer the same peers.
-            tile_size, sort_keys = tile_size * _CELL_TILE_FACTOR, 2 * sort_keys + self._has_classes
-        elif len(sort_keys) > tile_size:
-            keys = self._space.find_nearest_samples(
-                self._rows, self._reference_indices, self._thread_count
-            )
-            sort_keys = np.where(self._cells == _TAGS_ONLY_CELL, self._cells, keys)
-        sites = np.argsort(sort_keys, kind="stable")
-        groups = np.split(sites, np.flatnonzero(np.diff(self._cells[sites])) + 1)
-        return [tile for group in groups for tile in split_evenly(group, tile_size)]
-
-    def compute_tile(self, sites: Integers) -> TileBlends:
+    def compute_tile(self) -> TileBlends:
+        sites = np.arange(len(self._noise))
         blends = allocate_tile(len(sites), self._table.dimension)
         candidates, tile = self._search_peers(sites, blends)
         for query, replacement, index in self._list_replacements(sites, candidates, tile, blends):
@@ -129,9 +104,9 @@ class PeerBlender:
         self, sites: Integers, output: TileBlends
     ) -> tuple[Candidates, Tile] | tuple[None, None]:
         """Write the blends of the first search to `output`, unless `sites` have only tags."""
-        if (cell := int(self._cells[sites[0]])) == _TAGS_ONLY_CELL:
+        if self._cell == TAGS_ONLY_CELL:
             return None, None
-        candidates = self._space.pack_candidates(cell)
+        candidates = self._space.pack_candidates(self._cell)
         return candidates, self._blend_sites(sites, candidates, output)
 
     def _list_replacements(
@@ -155,7 +130,7 @@ class PeerBlender:
             yield from self._blend_occupied(sites, candidates, blends.support)
 
     def _get_tags(self, site: int) -> dict[str, str]:
-        tags, types = self._table.tags[site], self._space.room_types
+        tags, types = self._table.get_tags(site), self._space.room_types
         return types.correct_tags(self._room_types.indices[site], tags) if types else tags
 
     def _get_types(self, sites: Integers) -> Integers:
@@ -234,7 +209,7 @@ class PeerBlender:
         sites, tags = np.array([site]), self._get_tags(site)
         if ROOM_TYPE_TAG not in tags:
             return None
-        if (hardware := self._table.tags[site].get(HARDWARE_TAG)) is not None:
+        if (hardware := self._table.get_tags(site).get(HARDWARE_TAG)) is not None:
             tags = tags | {HARDWARE_TAG: hardware}
         tile = self._space.tag_blender.compute_fitted_tile(
             tags,
@@ -367,7 +342,7 @@ class PeerBlender:
 
     def _explain_refusal(self, site: int, candidates: Candidates | None, tile: Tile | None) -> str:
         too_few = f"fewer than {self._parameters.min_cold_start_peers:.0f} similar peers"
-        hint, name = "", self._table.tags[site].get(ROOM_TYPE_TAG)
+        hint, name = "", self._table.get_tags(site).get(ROOM_TYPE_TAG)
         if name is not None and self._space.room_types and not self._room_types.has_peers[site]:
             hint = f": room type {name!r} has fewer than {MIN_PEER_COUNT} labelled sites"
         if not (candidates and tile):

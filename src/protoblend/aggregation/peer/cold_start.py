@@ -185,7 +185,7 @@ class TagBlender:
     def _peers_by_tag(self) -> dict[Tag, Integers]:
         peers_by_tag = defaultdict(list)
         for site in self._signatures.peers.tolist():
-            tags = self._table.tags[site]
+            tags = self._table.get_tags(site)
             if types := self._room_types:
                 tags = tags | types.correct_tags(int(types.indices[site]), tags)
             for tag in tags.items():

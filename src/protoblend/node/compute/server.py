@@ -37,7 +37,6 @@ from protoblend.rounds.recomputer import BlendRecomputer
 from protoblend.rounds.results import RoundResults
 from protoblend.rounds.scheduler import Scheduler
 from protoblend.rounds.state_copy import StateCopy, UploadReader
-from protoblend.rounds.upload_cache import UploadCache
 from protoblend.runtime.cpus import get_cpu_count
 from protoblend.runtime.memory import release_free_memory
 from protoblend.runtime.tasks import Signal, run_periodically, spawn_task
@@ -70,7 +69,7 @@ class ComputeServer:
             for niceness in (_LIVE_ROUND_NICENESS, _OLD_ROUND_NICENESS)
         )
         rank_shards = functools.partial(copy.owners.rank_shards, name)
-        self._inputs = RoundInputs(copy, ReceiptArchive(copy, copy), UploadCache(copy), rank_shards)
+        self._inputs = RoundInputs(copy, ReceiptArchive(copy, copy), rank_shards)
         self._scheduler = Scheduler(
             name, copy, lambda number: RoundJob(number, self._inputs, live_pool, self), thread_count
         )

@@ -202,6 +202,10 @@ class Cells:
             self._link_lists = [sites[: int(max_count * _LINK_SEARCH_SHARE)] for sites in lists]
             self._join_linked_sites(signatures, remote_peers, relative_noise, thread_count)
 
+    @property
+    def has_links(self) -> bool:
+        return bool(self._link_lists)
+
     def find_cells(
         self,
         queries: SiteRows,

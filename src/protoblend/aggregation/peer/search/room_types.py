@@ -74,7 +74,7 @@ class RoomTypes:
         self._indices_by_name = {name: index for index, name in enumerate(self._names)}
         peers = np.flatnonzero(table.class_masks >> int(self._presumes_tags))
         self._index_names(table, peers)
-        sites = np.arange(len(table.tags))
+        sites = np.arange(len(table.addresses))
         tagged, similar = self._read_tags(table, sites)
         self._has_tagged_peers = self._find_served_types(tagged[peers])
         # `[reference site]`
@@ -111,13 +111,13 @@ class RoomTypes:
         self._cohorts = Cohorts(table, served_types, peers)
         self._is_misspelled = similar != NO_TYPE
 
-    def infer_types(self, recipients: Recipients, thread_count: int) -> SiteTypes:
+    def infer_types(self, recipients: Recipients) -> SiteTypes:
         table, reference_indices = recipients
         types, others = self.indices[reference_indices], np.flatnonzero(reference_indices < 0)
         tagged, similar = self._read_tags(table, others)
         types[others] = tagged
         if self.is_verified and len(others):
-            labels, misfits = self._classify_sites(table, others, tagged, thread_count)
+            labels, misfits = self._classify_sites(table, others, tagged, 1)
             labels[self._list_confirmed(recipients, others, tagged, labels, misfits)] = NO_TYPE
             types[others] = self._choose_types(table, others, tagged, labels)
         types[others] = self._correct_spellings(table, others, types[others], similar)
