@@ -8,7 +8,6 @@ A reader uses only the positions that a `BoardStatus` has announced, so the proc
 import functools
 import mmap
 import os
-import threading
 import weakref
 from collections.abc import Sequence
 
@@ -18,6 +17,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from protoblend.protocol.blends import Blend, FleetDeviations, decode_blend
+from protoblend.rounds.board_file import BoardFile
 
 Rows = NDArray[np.intp]
 Entries = NDArray[np.int64]
@@ -113,39 +113,43 @@ class BoardReader:
 class Board(BoardReader):
     """The memory is freed once this object and every reader are gone."""
 
-    def __init__(self, round_number: int, site_ids: NDArray[np.bytes_]) -> None:
-        """`site_ids` are sorted. Raises `OSError`."""
-        descriptor = os.memfd_create(f"blends-{round_number}")
-        weakref.finalize(self, os.close, descriptor)
+    def __init__(
+        self, round_number: int, site_ids: NDArray[np.bytes_], file: BoardFile | None = None
+    ) -> None:
+        """`site_ids` are sorted, and `file` is unused. Raises `OSError`."""
+        self.file = file or BoardFile()
+        descriptor = self.file.descriptor
         path, inode = f"/proc/{os.getpid()}/fd/{descriptor}", os.fstat(descriptor).st_ino
         status = BoardStatus(round_number, path, inode, len(site_ids), site_ids.itemsize)
-        os.posix_fallocate(descriptor, 0, status.table_size_bytes)
+        os.posix_fallocate(
+            descriptor, self.file.allocate_range(status.table_size_bytes), status.table_size_bytes
+        )
         super().__init__(status, mmap.ACCESS_WRITE)
         self._site_ids[:] = site_ids
-        self._end_offset = status.table_size_bytes
-        self._lock = threading.Lock()
-        self._deviations: dict[FleetDeviations | None, tuple[int, int]] = {None: (0, 0)}
+        self._deviations: dict[FleetDeviations, tuple[int, int]] = {}
 
-    def write_blends(self, blends: Sequence[Blend]) -> Entries:
+    def write_blends(self, blends: Sequence[Blend], rows: Rows | None = None) -> Entries:
         """Return the argument of `publish_entries`. Thread-safe. Raises `OSError`."""
-        entries = np.empty((len(blends), len(_COLUMNS)), np.int64)
-        content, ends, splits = bytearray(), [0], []
-        encode_into = msgspec.msgpack.Encoder().encode_into
+        parts, fields = list[bytes | memoryview](), list[int]()
+        encode, deviations, location = msgspec.msgpack.Encoder().encode, None, (0, 0)
         for blend in blends:
             if blend.fleet_deviations is None:
-                encode_into(blend, content, -1)
-                splits.append(0)
-            else:
-                encode_into(replace(blend, fleet_deviations=_RAW_PLACEHOLDER), content, -1)
-                index = content.rindex(_PLACEHOLDER, ends[-1])
-                del content[index : index + len(_PLACEHOLDER)]
-                splits.append(index - ends[-1])
-            ends.append(len(content))
-        locations = [self._write_deviations(blend.fleet_deviations) for blend in blends]
-        entries[:, _ROW] = self.find_rows([blend.site_id for blend in blends])
-        entries[:, _OFFSET] = np.add(ends[:-1], self._append_bytes(content))
-        entries[:, _SIZE], entries[:, _SPLIT] = np.diff(ends), splits
-        entries[:, _DEVIATIONS_OFFSET:] = np.reshape(locations, (-1, 2))
+                parts.append(content := encode(blend))
+                fields += len(content), 0, 0, 0
+                continue
+            if blend.fleet_deviations is not deviations:
+                location = self._write_deviations(deviations := blend.fleet_deviations)
+            view = memoryview(content := encode(replace(blend, fleet_deviations=_RAW_PLACEHOLDER)))
+            split = content.index(_PLACEHOLDER, len(blend.prototypes))
+            parts += view[:split], view[split + len(_PLACEHOLDER) :]
+            fields += len(content) - len(_PLACEHOLDER), split, *location
+        entries = np.empty((len(blends), len(_COLUMNS)), np.int64)
+        entries[:, _SIZE:] = np.reshape(fields, (-1, len(_COLUMNS) - _SIZE))
+        sizes = entries[:, _SIZE]
+        entries[:, _OFFSET] = self.file.append_parts(parts) + sizes.cumsum() - sizes
+        entries[:, _ROW] = (
+            self.find_rows([blend.site_id for blend in blends]) if rows is None else rows
+        )
         return entries
 
     def publish_entries(self, entries: Entries) -> None:
@@ -164,16 +168,11 @@ class Board(BoardReader):
     def list_site_ids(self, rows: Rows) -> list[str]:
         return list(map(bytes.decode, self._site_ids[rows].tolist()))
 
-    def _write_deviations(self, deviations: FleetDeviations | None) -> tuple[int, int]:
+    def _write_deviations(self, deviations: FleetDeviations) -> tuple[int, int]:
         if (location := self._deviations.get(deviations)) is None:
             content = msgspec.msgpack.encode(deviations)
-            location = self._deviations[deviations] = self._append_bytes(content), len(content)
+            location = self._deviations[deviations] = (
+                self.file.append_parts([content]),
+                len(content),
+            )
         return location
-
-    def _append_bytes(self, content: bytes | bytearray) -> int:
-        with self._lock:
-            offset = self._end_offset
-            self._end_offset += len(content)
-        if os.pwrite(self._descriptor, content, offset) != len(content):
-            raise OSError(f"no memory is left for the blends of round {self.status.round}")
-        return offset

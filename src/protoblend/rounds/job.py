@@ -16,6 +16,7 @@ from protoblend.aggregation import BlendTile, UploadColumns
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.rounds.board import Board, Entries
+from protoblend.rounds.board_file import BoardFile
 from protoblend.rounds.errors import LostUploadError
 from protoblend.rounds.inputs import RoundInputs
 from protoblend.rounds.loaded import LoadedRound
@@ -54,6 +55,8 @@ class RoundJob:
         # None until the round's receipts are loaded. `is_started` is also true after a failure.
         self.board: Board | None = None
         self.is_started = False
+        # A file with allocated pages, which the board takes.
+        self.reserved_file: BoardFile | None = None
         self.computed_count = 0
         # None until the round is prepared, and again once the job has ended.
         self.loaded: LoadedRound | None = None
@@ -233,7 +236,8 @@ class RoundJob:
             start_time = time.monotonic()
             if self.board is None:
                 _, index = await self._inputs.load_index(self.round)
-                self.board, self.is_started = Board(self.round, index.site_ids), True
+                file, self.reserved_file = self.reserved_file, None
+                self.board, self.is_started = Board(self.round, index.site_ids, file), True
                 self._queue = TileQueue(len(index.site_ids))
                 self._listener.record_progress()
             data = await self._inputs.load_round(self.round)
@@ -332,4 +336,4 @@ class RoundJob:
 
 
 def _write_tile(board: Board, tile: BlendTile) -> Entries:
-    return board.write_blends(tile.compute_blends())
+    return board.write_blends(tile.compute_blends(), tile.rows)

@@ -4,7 +4,9 @@ If no upload arrives shortly before a close, the job starts early. Its blends st
 used only if the round closes with exactly those inputs. See journal/compute-process.md.
 """
 
+import asyncio
 import collections
+import contextlib
 import logging
 import time
 from collections.abc import Callable
@@ -14,9 +16,11 @@ from msgspec.structs import replace
 from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.rounds.board import BoardStatus
+from protoblend.rounds.board_file import BoardFile
 from protoblend.rounds.job import RoundJob
 from protoblend.rounds.shards import get_shard_map
 from protoblend.rounds.state_copy import StateCopy
+from protoblend.runtime.tasks import spawn_task
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +33,13 @@ _MAX_RUNNING_RETIRED_COUNT = 4
 # An early job starts at most this long before the close: a margin, and a generous CPU time.
 _EARLY_MARGIN_SECONDS = 0.75
 _EARLY_CPU_SECONDS_PER_SITE = 0.0005
+# The next board's pages are allocated this long before the close: a margin, and a time for each.
+_RESERVATION_MARGIN_SECONDS = 1.0
+_RESERVATION_SECONDS_PER_BYTE = 2e-8
+# A smaller board is not worth a thread.
+_MIN_RESERVED_SIZE_BYTES = 32 << 20
+# Until a round has been computed: a compact blend of dimension 256.
+_DEFAULT_BLEND_SIZE_BYTES = 7000.0
 
 
 class Scheduler:
@@ -58,6 +69,8 @@ class Scheduler:
         self._open_inputs_time = 0.0
         self._early_job: RoundJob | None = None
         self._early_record: RoundRecord | None = None
+        self._reserved_file: BoardFile | None = None
+        self._blend_size_bytes = _DEFAULT_BLEND_SIZE_BYTES
 
     @property
     def started_round(self) -> int:
@@ -106,7 +119,7 @@ class Scheduler:
         if newest_round is not None and (self._job is None or self._job.round != newest_round):
             if self._job is not None:
                 self._retire_job(self._job)
-            self._job = self._adopt_early_job(newest_round) or self._create_job(newest_round)
+            self._job = self._adopt_early_job(newest_round) or self._start_job(newest_round)
             self._start_time = time.monotonic()
             self._is_job_cold = self.computed_round == 0 and newest_round > 1
             self._assign_shards(self._job)
@@ -122,6 +135,25 @@ class Scheduler:
             self._assign_shards(job)
         if is_confirmed:
             self._schedule_early_job(self._copy.state)
+            self._reserve_board(self._copy.state)
+
+    def _start_job(self, round_number: int) -> RoundJob:
+        job = self._create_job(round_number)
+        job.reserved_file, self._reserved_file = self._reserved_file, None
+        return job
+
+    def _reserve_board(self, state: ClusterState) -> None:
+        site_count = len(state.open_round.site_ids) / max(len(self._owners.serving_nodes), 1)
+        size_bytes = int(site_count * self._blend_size_bytes)
+        seconds = _RESERVATION_MARGIN_SECONDS + _RESERVATION_SECONDS_PER_BYTE * size_bytes
+        if (
+            size_bytes >= _MIN_RESERVED_SIZE_BYTES
+            and 0 < self._copy.get_seconds_until_close() <= seconds
+            and not (self._reserved_file or self._early_job)
+        ):
+            with contextlib.suppress(OSError):
+                self._reserved_file = BoardFile()
+                spawn_task(asyncio.to_thread(self._reserved_file.reserve_pages, size_bytes))
 
     def _list_jobs(self) -> list[RoundJob]:
         return [*self._retired_jobs, self._job] if self._job else []
@@ -140,6 +172,11 @@ class Scheduler:
         self._takeover_time = (
             self._start_time + _TAKEOVER_FACTOR * job_seconds + _TAKEOVER_MARGIN_SECONDS
         )
+        if job.board and job.computed_count:
+            job.board.file.release_unused_pages()
+            self._blend_size_bytes = (
+                job.board.file.used_size_bytes / job.board.status.published_count
+            )
         logger.info(
             "computed %d of %d blends of round %d within %.2f s "
             "(loading %.2f s, preparing %.2f s, planning %.2f s, starting %.2f s early)",
@@ -176,7 +213,7 @@ class Scheduler:
             quiet_seconds = min(now - self._open_inputs_time, limit_seconds)
             is_idle = self._job is None or self._job.is_idle
             if is_idle and 0 < self._copy.get_seconds_until_close() <= quiet_seconds:
-                self._early_job = self._create_job(state.round)
+                self._early_job = self._start_job(state.round)
                 self._early_record = state.create_closing_record()
         if self._early_job is not None:
             self._early_job.assign_shards(get_shard_map(nodes).select_shards(self._node_name))

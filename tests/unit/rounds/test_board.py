@@ -67,7 +67,7 @@ def test_a_reader_outlives_the_board_but_never_opens_its_successor():
 
 def test_a_short_write_publishes_nothing(board, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(os, "pwrite", lambda *arguments: 1)
+        patch.setattr(os, "pwritev", lambda *arguments: 1)
         with pytest.raises(OSError, match="no memory"):
             publish_blends(board, [create_blend("a")])
     assert board.find_blend("a") is None

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import gc
+import os
 import weakref
 from types import SimpleNamespace
 
@@ -396,3 +397,19 @@ async def test_a_discarded_job_frees_its_board_without_the_garbage_collector(
         await wait_until(lambda: not any(reference() for reference in references), 2)
     finally:
         gc.enable()
+
+
+async def test_the_next_board_takes_the_pages_that_were_allocated_before_the_close(
+    node, monkeypatch
+):
+    monkeypatch.setattr(scheduler, "_MIN_RESERVED_SIZE_BYTES", 0)
+    await node.cluster.commit_uploads(SITE_IDS)
+    node.copy.conditions = replace(node.copy.conditions, close_time=node.clock.seconds + 1)
+    node.scheduler.schedule_shards()
+    file = node.scheduler._reserved_file
+    await wait_until(lambda: os.fstat(file.descriptor).st_blocks, interval_seconds=0)
+    await node.cluster.close_round()
+    await node.schedule_until(lambda: node.scheduler.computed_round == 1)
+    board = node.scheduler.get_live_job().board
+    assert (board.file, os.fstat(file.descriptor).st_size) == (file, file.used_size_bytes)
+    assert all(board.find_blend(site_id).site_id == site_id for site_id in list_owned_sites("c"))
