@@ -31,6 +31,22 @@ def compute_lower_median(values: Floats, default: float) -> Floats:
     return np.asarray(np.sort(values, axis=0)[(len(values) - 1) // 2] + 0.0)
 
 
+def sum_columns(values: Floats) -> Floats:
+    """Return the sum of each row. Unlike `sum`, this fixes the order of the additions."""
+    sums = values[:, 0].copy()
+    _add_columns(np.ascontiguousarray(values), sums)
+    return sums
+
+
+@compile_kernel
+def _add_columns(values: Floats, sums: Floats) -> None:
+    for row in range(len(values)):
+        total = sums[row]
+        for column in range(1, values.shape[1]):
+            total += values[row, column]
+        sums[row] = total
+
+
 def read_rows(addresses: Integers, dimension: int) -> Floats:
     """Return a copy of the float32 rows at `addresses`."""
     rows = np.empty((len(addresses), dimension))

@@ -83,10 +83,13 @@ def _order_peers(masks: Integers, peers: Integers, stops: Integers) -> None:
     while depth > 0:
         stop = stops[depth - 1]
         split_label, split_count = -1, stop - start
+        part, any_mask, all_mask = masks[start:stop], 0, -1
+        for index in range(len(part)):
+            any_mask, all_mask = any_mask | part[index], all_mask & part[index]
         for label in range(CLASS_COUNT):
             count = 0
-            for mask in masks[start:stop]:
-                count += mask >> label & 1
+            for index in range(len(part) if (any_mask & ~all_mask) >> label & 1 else 0):
+                count += part[index] >> label & 1
             if 0 < count < split_count:
                 split_label, split_count = label, count
         if split_label < 0:

@@ -20,6 +20,7 @@ from numpy.typing import DTypeLike, NDArray
 from protoblend.aggregation.native.jit import compile_inline, compile_subroutine, define_intrinsic
 
 LANE_COUNT = 16
+RANK_STEP = 2 * LANE_COUNT
 _CACHE_LINE_SIZE_BYTES = 64
 
 INT8, INT16, INT32, INT64 = map(ir.IntType, (8, 16, 32, 64))
@@ -239,24 +240,53 @@ def match_bits(typing_context: Any, array: Any, index: Any, bits: Any) -> Any:
 
 @define_intrinsic
 def rank_lanes(typing_context: Any, array: Any, index: Any, ranks: Any) -> Any:
-    """Set LANE_COUNT int32 `ranks` from `index` to the count of smaller elements of `array`."""
+    """Set RANK_STEP `ranks` from `index` to the count of smaller elements of the int32 `array`."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        vector = _load_vector(context, builder, array, arguments[0], arguments[1])
-        values = context.make_array(array)(context, builder, arguments[0])
-        counts = cgutils.alloca_once_value(builder, vector.type(None))
+        values, output = (context.make_array(array)(context, builder, arguments[i]) for i in (0, 2))
+        vector_type = ir.VectorType(INT32, RANK_STEP)
+        pointer = emit_element_pointer(builder, values.data, arguments[1], vector_type)
+        vector = builder.load(pointer, align=4)
+        counts = cgutils.alloca_once_value(builder, vector_type(None))
         with cgutils.for_range(builder, values.nitems) as loop:
             other = builder.load(builder.gep(values.data, [loop.index]))
-            flags = builder.icmp_signed("<", emit_broadcast(builder, other, LANE_COUNT), vector)
+            flags = builder.icmp_signed("<", emit_broadcast(builder, other, RANK_STEP), vector)
             builder.store(
-                builder.sub(builder.load(counts), builder.sext(flags, vector.type)), counts
+                builder.sub(builder.load(counts), builder.sext(flags, vector_type)), counts
             )
-        rank_type = ir.VectorType(INT32, LANE_COUNT)
-        data = emit_data_pointer(context, builder, ranks, arguments[2])
-        pointer = emit_element_pointer(builder, data, arguments[1], rank_type)
-        builder.store(builder.trunc(builder.load(counts), rank_type), pointer, align=4)
+        pointer = emit_element_pointer(builder, output.data, arguments[1], vector_type)
+        builder.store(builder.load(counts), pointer, align=4)
 
     return types.void(array, types.int64, ranks), generate
+
+
+@define_intrinsic
+def find_lane_minimums(
+    typing_context: Any, keys: Any, masks: Any, bits: Any, lower: Any, minimums: Any
+) -> Any:
+    """Lower LANE_COUNT int64 `minimums` to the `keys` of their lanes that exceed `lower`.
+
+    Only a key whose int32 element of `masks` has one of `bits` counts.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        count = context.make_array(keys)(context, builder, arguments[0]).nitems
+        vector = _load_vector(context, builder, minimums, arguments[4], INT64(0))
+        result = cgutils.alloca_once_value(builder, vector)
+        bit_lanes, bounds = (emit_broadcast(builder, v, LANE_COUNT) for v in arguments[2:4])
+        with cgutils.for_range_slice(builder, INT64(0), count, INT64(LANE_COUNT)) as (index, _):
+            vector = _load_vector(context, builder, keys, arguments[0], index)
+            mask = builder.and_(
+                _load_vector(context, builder, masks, arguments[1], index), bit_lanes
+            )
+            flags = builder.icmp_signed("!=", mask, mask.type(None))
+            flags = builder.and_(flags, builder.icmp_signed(">", vector, bounds))
+            flags = builder.and_(flags, builder.icmp_signed("<", vector, builder.load(result)))
+            builder.store(builder.select(flags, vector, builder.load(result)), result)
+        data = emit_data_pointer(context, builder, minimums, arguments[4])
+        builder.store(builder.load(result), builder.bitcast(data, result.type), align=4)
+
+    return types.void(keys, masks, types.int32, types.int64, minimums), generate
 
 
 @define_intrinsic

@@ -284,10 +284,7 @@ class PeerBlender:
         preferences = rule.compute_preferences(
             queries.weights[:, :CLASS_COUNT],
             self._has_mean[sites],
-            candidates.panels.weights[:, :CLASS_COUNT]
-            .swapaxes(0, 1)
-            .reshape(CLASS_COUNT, len(peers))
-            .T,
+            self._space.peer_penalties[peers],
             types.is_verified,
             parameters,
         )

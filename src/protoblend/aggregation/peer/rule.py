@@ -9,7 +9,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import Floats, compute_decay, compute_lower_median
+from protoblend.aggregation.arithmetic import (
+    Floats,
+    compute_decay,
+    compute_lower_median,
+    sum_columns,
+)
 from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
 
 # A site's bandwidth is its distance to the peer of this rank, or to the farthest of fewer peers.
@@ -141,7 +146,7 @@ class Preferences(NamedTuple):
 def compute_preferences(
     reliabilities: Floats,
     is_eligible: NDArray[np.bool_],
-    peer_reliabilities: Floats,
+    peer_penalties: Floats,
     are_types_verified: bool,
     parameters: PeerParameters,
 ) -> Preferences:
@@ -157,15 +162,18 @@ def compute_preferences(
         1 + _BANDWIDTH_GROWTH * deficits,
         1 + parameters.room_type_penalty * share * deficits,
         deficits,
-        _FEW_LABELS_PENALTY * _compute_deficits(peer_reliabilities, _SUFFICIENT_PEER_EVIDENCE),
+        peer_penalties,
     )
+
+
+def compute_peer_penalties(reliabilities: Floats) -> Floats:
+    """Return the `Preferences.peer_penalties` of peers with the `[peer, class]` `reliabilities`."""
+    return _FEW_LABELS_PENALTY * _compute_deficits(reliabilities, _SUFFICIENT_PEER_EVIDENCE)
 
 
 def _compute_deficits(reliabilities: Floats, sufficient_evidence: float) -> Floats:
     """Return for each site a value from 1 (no labels) to 0 (labels of enough classes)."""
-    # Unlike `sum`, this fixes the order of the additions. Unlike a loop, it releases the GIL once.
-    evidence = reliabilities.cumsum(axis=1)[:, -1]
-    deficits: Floats = np.maximum(1 - evidence / sufficient_evidence, 0.0)
+    deficits: Floats = np.maximum(1 - sum_columns(reliabilities) / sufficient_evidence, 0.0)
     return deficits
 
 

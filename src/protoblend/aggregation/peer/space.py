@@ -51,6 +51,7 @@ class PeerSpace:
         self.fleet = describe_fleet(table, statistics, parameters, thread_count)
         noise = compute_noise(signatures.rows.weights, invert_counts(table.sample_counts))
         self.typical_noise = float(compute_lower_median(noise[statistics.sample], default=1.0))
+        self.peer_penalties = rule.compute_peer_penalties(signatures.rows.weights[:, :CLASS_COUNT])
         self.cells: Cells | None = None
         if uses_cells:
             relative_noise = noise / self.typical_noise

@@ -151,15 +151,22 @@ def blend_tile(
         screen_holders(fleet, own.addresses, reach.is_inside, tile.selection, workspace.is_suspect)
         tile.is_rejected[:] = had_holders & (tile.selection.counts == 0)
     _blend_tile(fleet, own, tile, workspace)
-    _find_holder_buckets(fleet.room_type_buckets, tile.selection, blends.holder_buckets)
+    buckets = fleet.room_type_buckets
+    is_uniform = len(np.unique(buckets[peers[peers >= 0]])) == 1
+    _find_holder_buckets(buckets, is_uniform, tile.selection, blends.holder_buckets)
     return tile
 
 
 @compile_kernel
-def _find_holder_buckets(site_buckets: Integers, selection: Selection, buckets: Integers) -> None:
+def _find_holder_buckets(
+    site_buckets: Integers, is_uniform: bool, selection: Selection, buckets: Integers
+) -> None:
+    """If `is_uniform`, all candidates have one bucket, so any holder decides."""
     for query in range(len(buckets)):
         lowest, highest = ALL_ROOM_TYPES, 0
         for label in range(CLASS_COUNT):
+            if lowest < highest or (is_uniform and lowest == highest):
+                break
             for rank in range(selection.counts[label, query]):
                 bucket = site_buckets[selection.keys[label, query, rank] & SITE_MASK]
                 lowest, highest = min(lowest, bucket), max(highest, bucket)

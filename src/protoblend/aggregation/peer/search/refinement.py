@@ -6,7 +6,7 @@ its sites. So rounding can exceed every distance within a small, distant cohort.
 
 import numpy as np
 
-from protoblend.aggregation.arithmetic import Floats, Integers, compute_row_distance
+from protoblend.aggregation.arithmetic import Floats, Integers, compute_row_distance, sum_columns
 from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, PeerParameters, pool_distance
@@ -42,7 +42,7 @@ def compute_refined_keys(
     squared_steps = np.zeros(len(keys))
     _sum_squared_steps(levels, queries.weights, squared_steps)
     # Rounding to a step of `scale` has variance scale^2 / 12 in each coordinate.
-    errors = squared_steps / queries.weights.cumsum(axis=1)[:, -1] * (signatures.dimension / 12)
+    errors = squared_steps / sum_columns(queries.weights) * (signatures.dimension / 12)
     first, second = nearest_keys[:, :2].T
     distances = decode_distances(np.where(second < NO_PEER_KEY, second, first))
     count, weights = min(_REFINED_PEER_COUNT, keys.shape[1]), panels.rows.quantizer.feature_weights

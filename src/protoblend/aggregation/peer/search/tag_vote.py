@@ -7,9 +7,9 @@ tagged site is near sites with another tag. See journal/reference-set.md.
 
 import numpy as np
 
-from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.arithmetic import Floats, Integers, sum_columns
 from protoblend.aggregation.matrices import multiply_exactly
-from protoblend.aggregation.peer.search.type_classifier import Flags, sum_columns
+from protoblend.aggregation.peer.search.type_classifier import Flags
 
 # A site fits no type well if its misfit is above this. That of a sampled site is 1 on average.
 MIN_MISFIT = 1.5

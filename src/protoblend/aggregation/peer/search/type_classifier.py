@@ -1,12 +1,11 @@
 """Predicts a site's room type from its unlabelled mean, with its tag as the prior."""
 
-import functools
 import math
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
+from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median, sum_columns
 from protoblend.aggregation.matrices import invert_positive_definite, multiply_exactly
 from protoblend.aggregation.native.jit import compile_kernel
 
@@ -157,9 +156,3 @@ def _scale_means(
 def _exceeds_chance(is_correct: Flags, majority_count: float) -> bool:
     standard_error = math.sqrt(majority_count * (1 - majority_count / len(is_correct)))
     return bool(is_correct.sum() - majority_count > _MIN_STANDARD_SCORE * standard_error)
-
-
-def sum_columns(values: Floats) -> Floats:
-    """Unlike `sum`, this fixes the order of the additions."""
-    sums: Floats = functools.reduce(np.add, values.T)
-    return sums
