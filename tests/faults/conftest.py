@@ -31,12 +31,16 @@ def print_exit_statuses(local):
             print(f"{name} has ended with exit status {status}")
 
 
-@pytest.fixture
-def seed(request):
+def derive_seed(test_name):
     base_seed = os.environ.get("FAULT_SEED", "0")
-    value = zlib.crc32(f"{base_seed}:{request.node.name}".encode())
+    value = zlib.crc32(f"{base_seed}:{test_name}".encode())
     print(f"FAULT_SEED={base_seed} gives this test seed {value}")
     return value
+
+
+@pytest.fixture
+def seed(request):
+    return derive_seed(request.node.name)
 
 
 @pytest.fixture

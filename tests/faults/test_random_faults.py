@@ -6,6 +6,7 @@ import random
 
 import pytest
 
+from tests.faults.conftest import derive_seed
 from tests.support.cluster import wait_until
 from tests.support.faults.cluster import log_step
 from tests.support.faults.load import run_load
@@ -47,10 +48,37 @@ FAULTS = PROCESS_FAULTS | {
     "empty": create_disk_loss("empty"),
     "old-copy": create_disk_loss("old-copy"),
 }
+_FIRST_NAMES = [
+    *("kill", "restart", "pause", "pause-node", "pause-etcd", "kill-etcd", "pause-state"),
+    "kill-front-ends",
+]
+_STORAGE_NAMES = ["kill-storage", "pause-storage"]
+_COMPUTE_NAMES = ["kill-compute", "pause-compute"]
+_LAST_NAMES = ["pause-front-ends", "isolate", "failed-fsync", "empty", "old-copy"]
+# A seed selects faults by index, so any change to a list changes its sequences. Add a new list.
+FAULT_LISTS = {
+    "base": _FIRST_NAMES + _LAST_NAMES,
+    "storage": _FIRST_NAMES + _STORAGE_NAMES + _LAST_NAMES,
+    "compute": _FIRST_NAMES + _STORAGE_NAMES + _COMPUTE_NAMES + _LAST_NAMES,
+}
 
 
-@pytest.mark.parametrize(("node_count", "run"), create_matrix((3, 5), range(2), quick=["3-0"]))
-async def test_random_faults(create_cluster, node_count, run):
+@pytest.fixture
+def seed(node_count, run):
+    """The same for each list of faults."""
+    return derive_seed(f"test_random_faults[{node_count}-{run}]")
+
+
+def test_every_fault_is_in_a_list():
+    assert set().union(*FAULT_LISTS.values()) == FAULTS.keys()
+
+
+@pytest.mark.parametrize(
+    ("list_name", "node_count", "run"),
+    create_matrix(FAULT_LISTS, (3, 5), range(2), quick=["base-3-0", "compute-3-0"]),
+)
+async def test_random_faults(create_cluster, list_name, node_count, run):
+    fault_names = FAULT_LISTS[list_name]
     cluster = await create_cluster(node_count, has_proxies=True)
 
     async def inject_fault(name, fault, delay_seconds, duration_seconds):
@@ -62,7 +90,7 @@ async def test_random_faults(create_cluster, node_count, run):
         generator = random.Random(cluster.seed)
         for _ in range(STEP_COUNT):
             steps = [
-                (name, generator.choice(list(FAULTS)), generator.random(), generator.uniform(0, 4))
+                (name, generator.choice(fault_names), generator.random(), generator.uniform(0, 4))
                 for name in generator.sample(cluster.names, node_count // 2)
             ]
             log_step(f"injecting {steps}")
