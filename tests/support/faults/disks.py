@@ -19,6 +19,7 @@ _ETCD = "etcd"
 _WAL = "etcd/member/wal"
 _DATABASE = "etcd/member/snap/db"
 _SECTOR_SIZE_BYTES = 512
+_MAX_RESTORE_ATTEMPT_COUNT = 10
 _VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 # A key in etcd's database, then its creation and modification revisions, in Protocol Buffers.
 _DATABASE_ENTRY = re.compile(
@@ -27,8 +28,9 @@ _DATABASE_ENTRY = re.compile(
 
 
 def copy_path(source, destination):
-    """Copy as a backup tool does, with times and modes."""
-    subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
+    """Copy as a backup tool does, with times and modes, also over an existing directory."""
+    options = "--archive", "--sparse=always", "--no-target-directory"
+    subprocess.run(["cp", *options, source, destination], check=True)
 
 
 def delete_path(path):
@@ -48,8 +50,18 @@ def change_modes(directory):
 
 def _create_restore(relative_path):
     def restore_path(directory, copy, generator):
-        delete_path(directory / relative_path)
-        copy_path(copy / relative_path, directory / relative_path)
+        """A running node creates and deletes files that `cp` writes, which makes `cp` fail.
+
+        That partial copy is further damage. The node always gets a complete one as well.
+        """
+        for attempt_number in range(1, _MAX_RESTORE_ATTEMPT_COUNT + 1):
+            delete_path(directory / relative_path)
+            try:
+                copy_path(copy / relative_path, directory / relative_path)
+                break
+            except subprocess.CalledProcessError:
+                if attempt_number == _MAX_RESTORE_ATTEMPT_COUNT:
+                    raise
 
     return restore_path
 
