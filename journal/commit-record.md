@@ -139,14 +139,14 @@ With one aggregator still on 0.3.1, a run on a starved machine dropped handshake
 quieter one, the same mix missed none, with a median of 0.08 to 0.12 s.
 
 The copy for `recover` lags by half a second, because etcd's own log still has the newest entries. Commits that a process of
-0.3.1 made on a full disk are in no copy. `recover` of 0.3.1 reads those, and the output says so.
+0.3.1 made on a full disk are in no copy. `recover` [reads those from etcd's log](bugs/bug-recover-lacks-compacted-commits.md).
 
 The guard's checksum of etcd's log stays at level 5, because it keeps most damaged members from splitting etcd.
 
 `recover` reads a disk below level 5 by starting etcd with `--force-new-cluster` on a copy. etcd drops the last entry
 there, because it logs a commit only with the next entry. That entry may have a receipt, so a search of the log's bytes
-for our own key and checksum adds it. Unlike the parser, this cannot read revisions that etcd has compacted; the output
-names that gap. On a killed node of 0.2.0, 0.3.0 and 0.3.1, with its database rolled back, the last receipt was kept.
+for our own key and checksum adds it.
+On a killed node of 0.2.0, 0.3.0 and 0.3.1, with its database rolled back, the last receipt was kept.
 This ran only with etcd 3.4.23.
 
 ## Cost

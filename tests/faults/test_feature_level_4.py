@@ -9,18 +9,21 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.config.cluster import load_cluster
+from protoblend.control.etcd.log import EtcdLog
 from protoblend.control.log.interface import CompactedError
-from protoblend.control.state.commands import FEATURE_LEVEL
+from protoblend.control.state.commands import FEATURE_LEVEL, ChangeSites, encode_command
+from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.joins import create_join_token
 from tests.faults.conftest import delete_wal_files
 from tests.faults.test_hidden_rollbacks import check_receipt, restart_without_node1
-from tests.faults.test_lost_majority import restore_old_checkpoints
+from tests.faults.test_lost_majority import read_survivor, restore_old_checkpoints
 from tests.support.api_client import ApiClient
 from tests.support.cluster import MANUAL_ROUND_SECONDS, print_node_logs, run_cli, wait_until
 from tests.support.faults import disks
 from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import (
+    assert_receipts_exist,
     call_until_answered,
     run_round,
     send_uploads,
@@ -67,6 +70,22 @@ async def cluster(tmp_path, seed, released_names):
         local.stop()
         print_node_logs(local)
         delete_wal_files(tmp_path)
+
+
+async def run_rounds_until_compacted(config, tokens, etcd, revision):
+    """Return the receipts."""
+    receipts = []
+
+    async def run_round_and_detect_compaction():
+        receipts.extend(await asyncio.to_thread(run_round, config, tokens))
+        try:
+            await etcd.call("kv/range", {"key": b"x", "revision": revision}, dict)
+        except CompactedError:
+            return True
+        return False
+
+    await wait_until(run_round_and_detect_compaction, interval_seconds=0.5)
+    return receipts
 
 
 async def test_status_names_the_worker_that_blocks_the_upgrade_and_the_remedy(cluster):
@@ -123,16 +142,7 @@ async def test_commits_that_etcd_has_compacted_on_a_full_disk_are_kept(cluster, 
     copy = await cluster.copy_data_directory("node1")
     checkpoint_index = max(int(path.stem) for path in copy.glob("segments/*.checkpoint"))
     async with open_etcd_client(cluster, "node1") as etcd:
-
-        async def run_round_and_detect_compaction():
-            await asyncio.to_thread(run_round, config, tokens)
-            try:
-                await etcd.call("kv/range", {"key": b"x", "revision": checkpoint_index + 1}, dict)
-            except CompactedError:
-                return True
-            return False
-
-        await wait_until(run_round_and_detect_compaction, interval_seconds=0.5)
+        await run_rounds_until_compacted(config, tokens, etcd, checkpoint_index + 1)
     receipts = await asyncio.to_thread(send_uploads, config, tokens)
     await cluster.admin.change_sites(["shop"], "revoke")
     # etcd writes its database only twice a second.
@@ -212,3 +222,57 @@ async def test_every_node_serves_the_last_blend_while_etcd_has_no_quorum(cluster
             await wait_until(lambda name=name: not cluster.local.is_ready(name))
             status, blend = get_blend("bus", name)
             assert (status, blend["round"], get_blend("shop", name)[0]) == (200, 3, 401)
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.parametrize("released_names", [("node1", "node2", "node3")], ids=["released"])
+async def test_commits_that_0_3_1_has_compacted_on_a_full_disk_are_kept(cluster, tmp_path):
+    """They are only in the write-ahead log, after an entry that a new leader has replaced."""
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "shop"])
+    # The pause for a copy may cause an election.
+    copies = {name: await cluster.copy_data_directory(name) for name in cluster.names}
+    (survivor,) = await cluster.choose_nodes("leader")
+    others, directory = cluster.list_others(survivor), cluster.get_data_directory(survivor)
+    replaced_entry = encode_command(ChangeSites(action="revoke", site_ids=["bus"]))
+    async with open_etcd_client(cluster, survivor) as etcd:
+        log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 3)
+        await log.write_filler()
+        async with cluster.pause_nodes(*others, node=False):
+            with pytest.raises(UnavailableError):
+                await log.append(replaced_entry, 0)
+            await cluster.kill_nodes(*cluster.names)
+        for names in (others, [survivor]):
+            cluster.start_nodes(*names)
+            await cluster.wait_until_ready(*names)
+        await cluster.admin.change_sites(["shop"], "revoke")
+        revoked_token = tokens.pop("shop")
+        receipts = await asyncio.to_thread(run_round, config, tokens)
+        revision = (await etcd.call("kv/range", {"key": b"x"}, dict))["header"]["revision"]
+        receipts += await run_rounds_until_compacted(config, tokens, etcd, revision)
+    receipts += await asyncio.to_thread(send_uploads, config, tokens)
+    await asyncio.to_thread(assert_receipts_exist, config, tokens, receipts, survivor)
+    await cluster.kill_nodes(*cluster.names)
+    restore_old_checkpoints(directory, copies[survivor])
+    (wal_path,) = directory.glob("etcd/member/wal/*.wal")
+    content = wal_path.read_bytes()
+    assert replaced_entry in content
+
+    wal_path.write_bytes(content.replace(bytes.fromhex(receipts[0]["digest"]), bytes(32)))
+    damaged = read_survivor(cluster, survivor, tmp_path)
+    assert (damaged.state.round, damaged.state.open_round.upload_count) == (1, 0)
+    assert damaged.log_failures
+    wal_path.write_bytes(content)
+
+    directory = tmp_path / "recovered"
+    options = "--cluster", config.directory, "--from", config.get_bundle_directory(survivor)
+    try:
+        output = run_cli("recover", directory, *options, "--trust-survivor-tokens", "--nodes=1")
+        assert "Cannot read" not in output.stdout
+        recovered = load_cluster(directory)
+        await asyncio.to_thread(assert_receipts_exist, recovered, tokens, receipts)
+        assert (
+            call_until_answered(recovered, revoked_token, "GET", "/v1/sites/shop/blend")[0] == 401
+        )
+    finally:
+        if directory.exists():
+            LocalCluster(directory).stop()

@@ -10,5 +10,6 @@ import importlib
 def load_targets():
     """Import the targets only now, so that a fuzzer can instrument the decoders first."""
     names = ("protocol", "frontend", "http_client", "storage", "commit_record", "files", "csi")
+    names += ("etcd_wal",)
     modules = [importlib.import_module(f"{__name__}.{name}") for name in names]
     return {name: target for module in modules for name, target in module.TARGETS.items()}

@@ -5,7 +5,7 @@ etcd itself reads a copy of the member's files, as a cluster of one on a private
 
 import contextlib
 import http.client
-import re
+import itertools
 import shutil
 import socket
 import subprocess
@@ -16,14 +16,18 @@ from pathlib import Path
 
 import msgspec
 
+from protoblend.admin.backup.wal_writes import Write, iterate_puts, iterate_writes_backward
 from protoblend.config.node import NodeBundle
 from protoblend.control.etcd.empty_wal import create_empty_wal
 from protoblend.control.etcd.exits import find_exit_message
 from protoblend.control.etcd.log import KeyValue, decode_entry, get_key_prefix
 from protoblend.control.etcd.process import ETCD_ENVIRONMENT, find_etcd_program
+from protoblend.control.log.interface import CompactedError
 
 _TIMEOUT_SECONDS = 60.0
 _POLL_INTERVAL_SECONDS = 0.02
+# The newest writes of the database are searched in the write-ahead log, behind its later ones.
+_MAX_COMPARED_WRITE_COUNT, _MAX_LATER_WRITE_COUNT = 64, 1024
 # etcd requires a port in the name of a socket file.
 _CLIENT_SOCKET, _PEER_SOCKET = "localhost:1", "localhost:2"
 
@@ -48,10 +52,8 @@ class StoredLog:
 
     def iterate_entries(self, after_index: int) -> Iterator[tuple[int, bytes]]:
         # Revision 1 is the empty store.
-        for index in range(max(after_index, 1) + 1, self.last_index + 1):
-            if not (items := self._read_range(revision=index, min_mod_revision=index).kvs):
-                raise ValueError(f"etcd revision {index} is missing")
-            if entry := decode_entry(self._cluster_id, items[0].key, items[0].value):
+        for index, key, value in self._iterate_items(max(after_index, 1) + 1):
+            if entry := decode_entry(self._cluster_id, key, value):
                 yield index, entry
 
     def list_later_entries(self) -> list[bytes]:
@@ -64,19 +66,48 @@ class StoredLog:
         paths = sorted(self._wal_directory.glob("*.wal"))[-2:]
         content = b"".join(path.read_bytes() for path in paths)
         offset = content.find(max(items, key=lambda item: item.mod_revision).value) if items else 0
-        # A put is its key, the tag of its value, the size of that as a varint, and the value.
-        pattern = rb"(%bentries/[^/]+/\d+)\x12([\x80-\xff]{0,3}[\x00-\x7f])" % re.escape(
-            self._prefix
-        )
         entries = []
-        for match in re.compile(pattern).finditer(content, offset) if offset >= 0 else ():
-            size_bytes = sum((byte & 0x7F) << 7 * index for index, byte in enumerate(match[2]))
-            value = content[match.end() : match.end() + size_bytes]
-            try:
-                entries.append(decode_entry(self._cluster_id, match[1], value) or b"")
-            except ValueError:
-                break
-        return entries
+        with contextlib.suppress(ValueError):
+            for put in iterate_puts(content[offset:] if offset >= 0 else b"", self._prefix):
+                entries.append(decode_entry(self._cluster_id, *put))
+        return list(filter(None, entries))
+
+    def _iterate_items(self, first_index: int) -> Iterator[tuple[int, bytes, bytes]]:
+        """Yield the key and value of each revision. etcd has compacted only the oldest ones."""
+        indexes = range(first_index, self.last_index + 1)
+        try:
+            for index in indexes:
+                yield index, *self._read_item(index)
+        except CompactedError:
+            for index, write in zip(indexes, self._read_logged_writes(first_index), strict=True):
+                # Of a checkpoint's two branches, neither is an entry.
+                yield index, *write.popitem()
+
+    def _read_logged_writes(self, first_index: int) -> list[Write]:
+        """The write-ahead log has no revisions, so the newest ones of the database number it."""
+        items, write_count = [], self.last_index + 1 - first_index
+        with contextlib.suppress(CompactedError):
+            for index in range(self.last_index, first_index, -1)[:_MAX_COMPARED_WRITE_COUNT]:
+                items.append(self._read_item(index))
+        all_writes = iterate_writes_backward(self._wal_directory, self._prefix)
+        writes = list(itertools.islice(all_writes, write_count + _MAX_LATER_WRITE_COUNT))
+        offsets = [
+            offset
+            for offset in range(len(writes) - len(items) + 1)
+            if all(item in writes[offset + i].items() for i, item in enumerate(items))
+        ]
+        if len(offsets) != 1 or offsets[0] + write_count > len(writes):
+            raise ValueError(
+                f"etcd has compacted log index {first_index}, and its write-ahead log is "
+                "incomplete or damaged, so this disk supplies none of the commits from there to "
+                f"{self.last_index}, which may include revocations"
+            )
+        return writes[offsets[0] :][:write_count][::-1]
+
+    def _read_item(self, index: int) -> tuple[bytes, bytes]:
+        if not (items := self._read_range(revision=index, min_mod_revision=index).kvs):
+            raise ValueError(f"etcd revision {index} is missing")
+        return items[0].key, items[0].value
 
     def _read_range(self, **options: int) -> _Range:
         request = {"key": self._prefix, "range_end": self._prefix + b"\xff", "serializable": True}
@@ -86,11 +117,7 @@ class StoredLog:
         if response.status == 200:
             return msgspec.json.decode(body, type=_Range, strict=False)
         if b"required revision has been compacted" in body:
-            raise ValueError(
-                f"etcd has compacted log index {options['revision']}, so this disk supplies none "
-                f"of the commits from there to {self.last_index}, which may include revocations. "
-                "`protoblend recover` of release 0.3.1 can read them; see docs/backup.md"
-            )
+            raise CompactedError
         raise ValueError(f"etcd cannot read {options}: {body[:200]!r}")
 
 

@@ -5,6 +5,7 @@ the entries that it had acknowledged. The guard replaces such a member before it
 two histories. From feature level 5 on, no commit depends on that, because the record decides.
 """
 
+import functools
 import os
 import zlib
 from pathlib import Path
@@ -60,3 +61,19 @@ def verify_wal_position(directory: Path, position: WalPosition | None) -> bool:
         return False
     with path.open("rb") as file:
         return zlib.crc32(file.read(position.offset)) == position.checksum
+
+
+def compute_crc32c(data: bytes, checksum: int) -> int:
+    """Continue `checksum`, as etcd does from record to record."""
+    value, table = checksum ^ 0xFFFFFFFF, _create_crc32c_table()
+    for byte in data:
+        value = value >> 8 ^ table[value & 0xFF ^ byte]
+    return value ^ 0xFFFFFFFF
+
+
+@functools.cache
+def _create_crc32c_table() -> list[int]:
+    table = list(range(256))
+    for _ in range(8):
+        table = [value >> 1 ^ (0x82F63B78 if value & 1 else 0) for value in table]
+    return table
