@@ -7,5 +7,10 @@ weeks.
 
 **Fix.** An empty blend drops one that is over 1,584 rounds older, which are 11 days.
 
-**Tests.** `test_last_blend_expires_in_the_second_week_of_empty_blends` in
+**Second fix.** A restored cluster numbers its first round by Unix milliseconds, so a step above 20,000 rounds counted as no age. Two restores
+within 20 s therefore expired the blend. The limit is now 2,304, which is 16 days of rounds, or 2.3 s between two restores. The second
+would have to begin before the first has served a blend. A site that was offline for over 16 days now keeps its blend through 11 more days of empty ones,
+as it does through others. Making `restore` wait for 20 s was rejected, and so was a first round ahead of the clock, which a third restore could undercut.
+
+**Tests.** `tests/unit/site/model/test_restored_rounds.py`, and `test_last_blend_expires_in_the_second_week_of_empty_blends` in
 `tests/unit/site/test_foreign_blends.py`.

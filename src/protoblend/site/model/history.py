@@ -13,8 +13,9 @@ from protoblend.site.arrays import ClassMeans, Floats
 _SUPPORT_DECAY = 0.997
 # If all later blends are empty, the last one expires after this many rounds, which are 11 days.
 _MAX_AGE_ROUND_COUNT = 1584
-# A larger step is no age: a restored cluster numbers its first round by Unix milliseconds.
-_MAX_ROUND_STEP = 20_000
+# A larger step is no age. The site was offline for 16 days, or the cluster was restored: its first
+# round is then in Unix milliseconds, and no restore serves a blend within 2.3 s.
+_MAX_ROUND_STEP = 2304
 # A fit is most of a round's CPU time. A blend in which no class moves by this share of the step
 # between two counts is therefore applied only every few rounds.
 _MINOR_STEP_SHARE = 0.1
