@@ -54,6 +54,10 @@ the start time, the announced cutoff, and whether the pass is the last.
   histories. In one, the clocks are right, and another directory issued a certificate yesterday. In the other, they are 30 days fast.
   The log and the directory have the same bytes, but the first needs a cutoff that locks out the second.
   In the same way, nothing shows an unrecorded certificate from a fast clock of 0.3.1.
+- **`renewal_exceeds_825_days`.** Take a renewal 700 days after the epoch, and one on the epoch's day with every clock 700 days fast. The command
+  reads the same bytes. In the first, a period of 825 days that lasts two more years must start 605 days after the epoch. In the second, that start
+  locks out every site. Ending the period early only postpones the choice to day 825. So the start stays, and `certificates renew` names
+  `--use-clock`, with which the operator declares that the clocks are right.
 - **`new_site_trusts_replaced_key`.** A site with an older `ca.pem` that has met no node has the same program, files and
   handshake as before the rotation, when it had to accept that key. The test asserts that either source of knowledge suffices.
 

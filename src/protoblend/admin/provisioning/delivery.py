@@ -48,7 +48,7 @@ async def renew_certificates(
 ) -> Delivery:
     """Apply `change_config` once the checks have passed, and reissue the generated certificates."""
     keys = await _fetch_keys(client, is_files_only)
-    authority = keys.load_authority()
+    renewal.report_long_validity(authority := keys.load_authority())
     if not _is_sent(keys, is_files_only):
         served = await _fetch_served_certificates(keys.cluster)
         renewal.require_current_bundles(keys, authority, served)

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Mapping, Sequence
+from datetime import timedelta
 from pathlib import Path
 
 from cryptography import x509
@@ -23,6 +24,8 @@ from protoblend.config.node import NodeBundle, load_node_bundle
 from protoblend.protocol.admin import CertificateChange
 from protoblend.runtime.files import write_file
 from protoblend.storage.key_pairs import finish_installation
+
+_MAX_APPLE_VALIDITY = timedelta(days=825)
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +55,18 @@ def require_current_bundles(
                 f"{bundle.directory} holds keys that a rotation has replaced; use the cluster "
                 "directory in which it ran, or run `protoblend secrets rotate nodes` first"
             )
+
+
+def report_long_validity(authority: CertificateAuthority) -> None:
+    """Only the operator knows whether the clocks may choose a later start time."""
+    age = timedelta(seconds=authority.issue_time - authority.start_time)
+    if (period := age + certificates.CERTIFICATE_LIFETIME) > _MAX_APPLE_VALIDITY:
+        logger.warning(
+            "The certificates are valid for %d days, but Safari accepts at most %d. To shorten "
+            "that, check the nodes' clocks and run `protoblend secrets rotate nodes --use-clock`.",
+            period.days,
+            _MAX_APPLE_VALIDITY.days,
+        )
 
 
 def renew_certificates(
