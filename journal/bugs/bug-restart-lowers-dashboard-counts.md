@@ -13,8 +13,13 @@ round's latency those that started after its close or do not answer.
 
 **Second fix.** A node writes its changed counts and latencies to `data/activity` every 2 s and at a stop, and reads them
 at its start. The write has its own thread and no fsync, and a stop waits at most 2 s for it. A crash loses the counts
-since the last write, and a crash within a write or a power cut can lose all, so the page still names the node.
+since the last write, and a power cut can lose all, so the page still names the node.
 `tests/unit/reporting/dashboard/test_activity.py` and `test_uploads_of_the_last_hour_survive_a_restart` in
 `tests/cluster/test_absent_nodes.py` test it.
 
+**Third fix.** A node also saves its counts before it shows them, and waits at most 0.2 s for that. So a crash lowers no count that a page
+has shown, and with an open page loses only what arrived since its last refresh.
+
+**Open.** A crash still loses up to 2 s of counts that nobody has read. Counters in a mapped file would keep them, but a page fault on a
+stalled disk would then block the state process, and one on a full disk would kill it. That was not built. The second case of
 `test_uploads_after_the_last_save_survive_a_crash` is expected to fail.

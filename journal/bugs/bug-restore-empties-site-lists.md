@@ -19,10 +19,12 @@ some of those sites pass the day and others do not.
 **Second fix.** With at most a day of upload retention, a node saves its summaries of absent sites in `data/absent-sites`.
 After a restart it uses one only if the site has no later upload, so an old file gives no wrong entry.
 
-**Open.** A node summarizes uploads only while it writes the report or serves the dashboard. The state names 20
-unreliable sites, so in a test with 30 any other node counts 30 and names 20. Naming all would make the report's state grow with the fleet: a typical entry takes 91 bytes,
+**Third fix.** A node summarized uploads only while it wrote the report or served the dashboard. The state names 20
+unreliable sites, so in a test with 30 any other node counted 30 and named 20. Naming all would make the report's state grow with the fleet: a typical entry takes 91 bytes,
 so about 15,000 sites would exceed the size limit of the log entry that each round writes. Summarizing each round on every node would repeat
-the report's work on each.
+the report's work on each. That was not needed: one table in each half of the retention period sees every upload before it expires,
+which is one in 288 rounds by default. Every aggregator now loads that table, and a node that lacks a recent site asks the others for their files.
+The list is short only if no node that answers has the summary, or below feature level 5.
 
 **Test.** `test_absent_sites_keep_their_round_cohort_and_list_entries_after_a_restore` in
 `tests/unit/reporting/test_table_loader.py`, and the tests of restarts in

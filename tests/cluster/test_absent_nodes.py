@@ -5,10 +5,12 @@ import socket
 import subprocess
 import sys
 
+import pytest
 from playwright.sync_api import expect
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import update_cluster
+from protoblend.reporting.absent_sites import ABSENT_SITES_FILE
 from tests.cluster.test_dashboard import browser, open_page, sign_in, wait_until_listening  # noqa: F401
 from tests.support.api_client import ApiClient, create_upload_body
 from tests.support.cluster import run_cli, wait_until
@@ -107,18 +109,42 @@ async def test_dashboard_does_not_link_to_a_removed_worker(start_cluster):
         await wait_until(lambda: "worker1" not in list_linked_names(), timeout_seconds=5)
 
 
-def test_uploads_of_the_last_hour_survive_a_restart(start_cluster):
+@pytest.mark.parametrize("is_crash", [False, True])
+def test_uploads_of_the_last_hour_survive_a_restart(start_cluster, is_crash):
     local = start_cluster(1)
     api = ApiClient(local.cluster)
     assert api.put_upload(api.enroll_site(), 1, 1, create_upload_body()).status == 201
-    expected = api.call_admin("GET", OVERVIEW_PATH)["uploads"]
-    assert sum(expected.values()) == 1
+    if is_crash:
+        assert sum(api.call_admin("GET", OVERVIEW_PATH)["uploads"].values()) == 1
+        local.kill_node("node1")
     local.stop()
     local.start()
     local.wait_until_ready()
-    uploads = api.call_admin("GET", OVERVIEW_PATH)["uploads"]
-    with check_promise():
-        assert uploads == expected
+    assert sum(api.call_admin("GET", OVERVIEW_PATH)["uploads"].values()) == 1
+
+
+async def test_a_node_without_its_file_lists_every_unreliable_site_whose_upload_has_expired(
+    start_cluster,
+):
+    """node1 writes the report, and is down. node2 has served no dashboard."""
+    local = start_cluster(3, round_interval_seconds=3600, upload_retention_rounds=2)
+    api, site_ids = ApiClient(local.cluster), [f"bus-{index:02}" for index in range(30)]
+    api.change_sites(site_ids)
+    body = create_upload_body() | {"tags": {"protoblend.error": "3"}}
+    for site_id in site_ids:
+        assert api.put_upload(site_id, 1, 0, body).status == 201
+    path = local.directory / "node2/data" / ABSENT_SITES_FILE
+    for _ in range(4):
+        path.unlink(missing_ok=True)
+        api.close_round()
+        await wait_until(path.exists)
+    local.stop(["node1", "node3"])
+    (local.directory / "node3/data" / ABSENT_SITES_FILE).unlink()
+    local.start_node("node3")
+    local.wait_until_ready()
+    route, url = "/v1/admin/dashboard/sites/unreliable?limit=99", local.cluster.urls[2]
+    sites = await wait_until(lambda: api.call_admin("GET", route, url=url)["sites"])
+    assert sorted(site["site_id"] for site in sites) == site_ids
 
 
 def test_mistyped_token_leaves_the_sign_in_form_without_a_quorum(start_cluster, browser):  # noqa: F811

@@ -99,11 +99,8 @@ class MemoryCluster:
         async def find_read_order(payload_rounds, digests):
             return payload_rounds.argsort()
 
-        async def call_all(_method, request, *_):
-            return {
-                index: await other.summarizer.summarize_own_uploads(request)
-                for index, other in enumerate(other_nodes)
-            }
+        async def call_all(method, request, *_):
+            return {i: await other.methods[method](request) for i, other in enumerate(other_nodes)}
 
         def get_live_job():
             return SimpleNamespace(round=state.newest_closed_round, assigned_shards=shards)
@@ -112,8 +109,12 @@ class MemoryCluster:
         node.follower.read_uploads, node.follower.find_read_order = read_uploads, find_read_order
         inputs = RoundInputs(node.follower, archive, None)
         node.results = RoundResults(SimpleNamespace(get_live_job=get_live_job), None, inputs)
-        node.summarizer = Summarizer(node.results, SimpleNamespace(call_all=call_all))
+        node.summarizer = Summarizer(node.results, live_nodes := SimpleNamespace(call_all=call_all))
         file = file or SimpleNamespace(read_content=lambda: None, start_write=lambda _: None)
-        node.tables = TableLoader(node.follower, node.results, node.summarizer, file)
+        node.tables = TableLoader(node.follower, node.results, node.summarizer, live_nodes, file)
+        node.methods = {
+            "summarize-uploads": node.summarizer.summarize_own_uploads,
+            "read-absent-sites": node.tables.get_absent_sites,
+        }
         node.recorder = OutcomeRecorder(node.follower, node.results, node.tables, lambda: True)
         return node

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.control.state.commands import FEATURE_LEVEL_0_4_0
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.outcomes import DAY_SECONDS
 from protoblend.protocol.errors import ProblemError
@@ -19,6 +20,7 @@ from protoblend.protocol.sketches import STRATUM, compute_sketch
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 from protoblend.reporting.absent_sites import AbsentSites, collect_absent_sites
 from protoblend.reporting.cache_file import CacheFile
+from protoblend.reporting.live_nodes import LiveNodes
 from protoblend.reporting.restored_rounds import RestoredRounds
 from protoblend.reporting.site_table import (
     Enrollment,
@@ -40,6 +42,7 @@ from protoblend.rounds.state_copy import StateCopy
 from protoblend.runtime.tasks import iterate_batches
 
 _SITES_PER_BATCH = 4096
+_NODE_TIMEOUT_SECONDS = 5.0
 _STRATUM_MASK = STRATUM.pack_value(-1)
 
 
@@ -68,11 +71,13 @@ class TableLoader:
         copy: StateCopy,
         results: RoundResults,
         summarizer: Summarizer,
+        live_nodes: LiveNodes,
         file: CacheFile[AbsentSites],
     ) -> None:
         self._copy = copy
         self._results = results
         self._summarizer = summarizer
+        self._live_nodes = live_nodes
         self._file = file
         self._saved_sites = file.read_content() or AbsentSites()
         # The newest content of `file`, and the state that `prune_file` has compared it with.
@@ -83,6 +88,8 @@ class TableLoader:
         self._table: SiteTable | None = None
         self._sources = _Sources(np.empty(0, np.int64), np.empty(0, np.uint64))
         self._registry_version: object = None
+        # The newest closed round at the last `summarize_expiring_uploads` that loaded a table.
+        self._summarized_round: int | None = None
 
     async def load_table(self, round_number: int) -> SiteTable:
         """`round_number` is a closed round, or 0 before the first. Raises `ProblemError`."""
@@ -101,8 +108,10 @@ class TableLoader:
             parts = await self._summarizer.collect_summaries(
                 round_number, index, changes.is_changed
             )
-            absent_parts = await self._summarize_absent_sites(sites, changes.outdated_rows)
             first_recent_round = find_first_recent_round(self._copy.state, round_number)
+            absent_parts = await self._summarize_absent_sites(
+                sites, changes.outdated_rows, first_recent_round
+            )
             unreliable_sites = self._copy.state.outcomes.get_shortlists().unreliable_sites
 
             def build_table() -> SiteTable:
@@ -119,13 +128,27 @@ class TableLoader:
 
             self._table = await asyncio.to_thread(build_table)
             self._sources, self._registry_version = changes.sources, version
-            round_seconds = state.open_round.record.duration_seconds
-            if state.settings.upload_retention_rounds * round_seconds <= DAY_SECONDS:
+            if _has_short_retention(state):
                 self._file_content = await asyncio.to_thread(collect_absent_sites, self._table)
                 self._file.start_write(self._file_content)
                 # A site may have been deleted since the table's enrollment was read.
                 self._pruned_version = None
             return self._table
+
+    async def summarize_expiring_uploads(self) -> None:
+        """Load a table twice in each retention period, so that no upload expires unsummarized."""
+        state = self._copy.state
+        newest_round = state.newest_closed_round or 0
+        if self._summarized_round is None:
+            self._summarized_round = newest_round
+        interval_rounds = state.settings.upload_retention_rounds // 2
+        if newest_round >= self._summarized_round + interval_rounds and _has_short_retention(state):
+            await self.load_table(newest_round)
+            self._summarized_round = newest_round
+
+    async def get_absent_sites(self, _: None = None) -> AbsentSites:
+        """Takes no lock, because two nodes that load a table may call each other."""
+        return self._file_content
 
     async def prune_file(self) -> None:
         """Remove deleted sites, and uploads from before the last day, from the file.
@@ -185,14 +208,27 @@ class TableLoader:
         builder = TableBuilder(sites._replace(latest_rounds=latest_rounds), previous, previous_rows)
         return _Changes(builder, sources, is_participating, table_rows, is_changed, outdated_rows)
 
-    async def _summarize_absent_sites(self, sites: Enrollment, rows: Rows) -> list[Summaries]:
+    async def _summarize_absent_sites(
+        self, sites: Enrollment, rows: Rows, first_recent_round: int
+    ) -> list[Summaries]:
         state, parts, is_missing = self._copy.state, [], np.ones(len(sites.site_ids), bool)
         async for uploads in self._iterate_latest_uploads(sites, rows):
             upload_rows = match_rows(sites.site_ids, np.array(list(uploads), np.bytes_))
             parts.append(summarize_uploads(upload_rows, uploads.values()))
             is_missing[upload_rows] = False
-        parts.append(saved := self._saved_sites.select_summaries(sites, rows[is_missing[rows]]))
-        is_missing[np.frombuffer(saved.rows, "<i8")] = False
+
+        def add_summaries(content: AbsentSites) -> None:
+            parts.append(saved := content.select_summaries(sites, rows[is_missing[rows]]))
+            is_missing[np.frombuffer(saved.rows, "<i8")] = False
+
+        add_summaries(self._saved_sites)
+        lacks_recent_site = sites.latest_rounds[rows[is_missing[rows]]] >= first_recent_round
+        if lacks_recent_site.any() and state.feature_level >= FEATURE_LEVEL_0_4_0:
+            responses = await self._live_nodes.call_all(
+                "read-absent-sites", None, AbsentSites, _NODE_TIMEOUT_SECONDS
+            )
+            for content in responses.values():
+                add_summaries(content)
         rows = rows[is_missing[rows]]
         if len(rows := rows[~_select_pooled_rounds(state, sites.latest_rounds[rows])]):
             # The sketch outlives the upload, and has a hash of its tags.
@@ -240,6 +276,12 @@ def find_first_recent_round(state: ClusterState, round_number: int) -> int:
         next(n for n, item in state.closed_rounds.items() if item.closed_at >= start_time),
         next((p.first_round for p in periods if p.first_closed_at >= start_time), round_number),
     )
+
+
+def _has_short_retention(state: ClusterState) -> bool:
+    """Return whether uploads expire while the report still counts their sites."""
+    round_seconds = state.open_round.record.duration_seconds
+    return state.settings.upload_retention_rounds * round_seconds <= DAY_SECONDS
 
 
 def _select_pooled_rounds(state: ClusterState, rounds: NDArray[np.int64]) -> Mask:

@@ -9,7 +9,9 @@ from protoblend.rounds.board import BoardStatus
 from protoblend.rounds.owners import NodeProgress
 from protoblend.serving.ipc.messages import Failure
 
-NodeMethod = Literal["read-blends", "cache-blends", "measure-blends", "summarize-uploads"]
+NodeMethod = Literal[
+    "read-blends", "cache-blends", "measure-blends", "summarize-uploads", "read-absent-sites"
+]
 
 
 class Call(msgspec.Struct, array_like=True, tag=True):

@@ -15,7 +15,6 @@ from protoblend.reporting.cache_file import CacheFile
 from protoblend.reporting.reliability import describe_unreliable_site, rank_unreliable_sites
 from protoblend.reporting.report.recorder import summarize_round
 from protoblend.rounds.shards import get_shard_map
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.site_tables import MemoryCluster, create_site_upload
 
 BUSES = {f"bus-{index}": create_site_upload("bus", gain=index / 100) for index in range(30)}
@@ -167,20 +166,29 @@ async def test_a_saved_summary_does_not_describe_a_later_upload(tmp_path):
     assert site_ids == BUSES.keys() - {"bus-0", "bus-1", "bus-2"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="restart_shortens_unreliable_list: a node that has never summarized the expired "
-    "uploads has only the 20 sites of the state",
-)
 async def test_another_node_names_every_unreliable_site_whose_upload_has_expired():
     cluster, node = start_cluster(upload_retention_rounds=2)
     for uploads in (dict.fromkeys(BUSES, create_site_upload("bus", error=3)), {}, {}, {}):
         table = await cluster.record_round(node, uploads)
     assert len(rank_unreliable_sites(table)) == len(BUSES)
-    table = await cluster.start_node().tables.load_table(4)
-    with check_promise():
-        assert len(rank_unreliable_sites(table)) == len(BUSES)
+    new_node = cluster.start_node(other_nodes=[cluster.start_node(), node])
+    assert list_unreliable_sites(await new_node.tables.load_table(4)) == list_unreliable_sites(
+        table
+    )
+
+
+@pytest.mark.parametrize("retention_rounds", [2, 3, 7])
+@pytest.mark.parametrize("first_round", [1, 2, 3])
+async def test_every_unreliable_site_is_named_after_the_loss_of_the_recording_node(
+    retention_rounds, first_round
+):
+    cluster, recording_node = start_cluster(upload_retention_rounds=retention_rounds)
+    node, uploads = cluster.start_node(), dict.fromkeys(BUSES, create_site_upload("bus", error=3))
+    for number in range(1, 20):
+        await node.tables.summarize_expiring_uploads()
+        table = await cluster.record_round(recording_node, uploads if number == first_round else {})
+    assert len(rank_unreliable_sites(table)) == len(BUSES)
+    assert list_unreliable_sites(await node.tables.load_table(19)) == list_unreliable_sites(table)
 
 
 async def save_absent_sites(directory):

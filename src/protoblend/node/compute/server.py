@@ -81,7 +81,7 @@ class ComputeServer:
         live_nodes = LiveNodes(client, lambda: [node.address for node in copy.conditions.nodes[1:]])
         summarizer = Summarizer(results, live_nodes)
         file = CacheFile(bundle.data_directory / ABSENT_SITES_FILE, AbsentSites)
-        self._tables = TableLoader(copy, results, summarizer, file)
+        self._tables = TableLoader(copy, results, summarizer, live_nodes, file)
         runner = IdleRunner(copy, results, kernel.is_verified)
         self._fleet = Fleet(copy, results, self._tables, runner, live_nodes)
         self._node_methods: dict[str, tuple[Any, Callable[[Any], Awaitable[object]]]] = {
@@ -89,6 +89,7 @@ class ComputeServer:
             "cache-blends": (list[Blend], self._blends.cache_blends),
             "measure-blends": (int, self._fleet.measurer.measure_sites),
             "summarize-uploads": (SummaryRequest, summarizer.summarize_own_uploads),
+            "read-absent-sites": (None, self._tables.get_absent_sites),
         }
 
     def list_loops(self) -> list[Coroutine[Any, Any, object]]:
@@ -119,6 +120,8 @@ class ComputeServer:
             is_responsible = functools.partial(copy.owners.is_first_aggregator, node.name)
             recorder = OutcomeRecorder(copy, self._results, self._tables, is_responsible)
             loops.append(run_periodically(recorder.record_outcomes, 0.1, may_maintain))
+            summarize_uploads = self._tables.summarize_expiring_uploads
+            loops.append(run_periodically(summarize_uploads, 0.5, may_maintain))
         return loops
 
     def record_progress(self) -> None:

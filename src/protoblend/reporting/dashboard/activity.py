@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 import collections
+import contextlib
 import itertools
 import math
 import time
@@ -32,6 +33,7 @@ _SAMPLE_INTERVAL_SECONDS = 60.0
 _WINDOW_SAMPLE_COUNT = 60
 _WINDOW_SECONDS = _WINDOW_SAMPLE_COUNT * _SAMPLE_INTERVAL_SECONDS
 _NODE_TIMEOUT_SECONDS = 1.0
+_SAVE_TIMEOUT_SECONDS = 0.2
 
 
 class NodeActivity(msgspec.Struct):
@@ -116,15 +118,15 @@ class Activity:
             self._samples.append(self._read_counters())
 
     async def read_activity(self, _: None = None) -> NodeActivity:
-        """Return this node's counts of the last hour."""
+        """Return this node's counts of the last hour, saved first so that no crash lowers them."""
         uploads, refusals = _Counts(), _Counts()
         for interval in self._list_intervals():
             uploads.update(interval.uploads)
             refusals.update(interval.refusals)
-        return NodeActivity(
+        activity = NodeActivity(
             uploads,
             refusals,
-            dict(self._metrics.latency_counts_by_round),
+            {n: dict(counts) for n, counts in self._metrics.latency_counts_by_round.items()},
             NodeLoad(
                 uploads.total(),
                 self._compute.computed_round,
@@ -132,6 +134,10 @@ class Activity:
                 time.monotonic() - self._start_time,
             ),
         )
+        # On a stalled disk, the timeout cancels the queued write, which `maintain_counts` repeats.
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.save_counts(), _SAVE_TIMEOUT_SECONDS)
+        return activity
 
     async def create_overview(self) -> Overview:
         """Needs no quorum, so that it is available during an outage."""

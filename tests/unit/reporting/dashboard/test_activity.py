@@ -91,7 +91,7 @@ async def test_counts_expire_while_a_save_stalls(monkeypatch):
     seconds = 0
     clock = SimpleNamespace(time=lambda: seconds, monotonic=lambda: seconds)
     monkeypatch.setattr(activity_module, "time", clock)
-    file = Mock(read_content=lambda: None, start_write=Mock(return_value=Future()))
+    file = Mock(read_content=lambda: None, start_write=Mock(side_effect=lambda _: Future()))
     activity = Activity(*[Mock()] * 6, metrics := Metrics(), file)
     metrics.uploads.labels("created").inc()
 
@@ -108,17 +108,21 @@ async def test_counts_expire_while_a_save_stalls(monkeypatch):
         task.cancel()
 
 
-@pytest.mark.xfail(
+UNSHOWN_COUNTS = pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="crash_lowers_dashboard_counts: the counts are saved only every 2 s and at a stop",
+    reason="crash_drops_unshown_counts: counts are saved when they are read, and every 2 s",
 )
-async def test_uploads_after_the_last_save_survive_a_crash(tmp_path):
+
+
+@pytest.mark.parametrize("is_shown", [True, pytest.param(False, marks=UNSHOWN_COUNTS)])
+async def test_uploads_after_the_last_save_survive_a_crash(tmp_path, is_shown):
     activity, metrics = start_activity(tmp_path)
     metrics.uploads.labels("created").inc()
     await activity.save_counts()
     metrics.uploads.labels("created").inc()
-    assert (await activity.read_activity()).uploads == {"created": 2}
+    if is_shown:
+        assert (await activity.read_activity()).uploads == {"created": 2}
     restarted, _ = start_activity(tmp_path)
     upload_count = (await restarted.read_activity()).uploads["created"]
     with check_promise():
