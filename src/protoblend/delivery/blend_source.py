@@ -6,6 +6,7 @@ import contextlib
 import functools
 import time
 
+import msgspec
 import numpy as np
 
 from protoblend.delivery.blend_fetcher import BlendFetcher, BlendKey
@@ -105,14 +106,19 @@ class BlendSource:
                 return await call_hedged(fetch_from, holders, _OWNER_HEDGE_DELAY_SECONDS)
         return await self._recomputer.get_blend(key.round, key.site_id)
 
-    async def read_blends(self, keys: list[BlendKey]) -> list[Blend | None]:
+    async def read_blends(self, keys: list[BlendKey]) -> list[Blend | msgspec.Raw | None]:
         """Answer another node, which may have finished its own sites slightly earlier."""
         job = self._scheduler.get_live_job()
         if job and any(key.round == job.round for key in keys):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_LATE_OWNER_TIMEOUT_SECONDS):
                     await job.wait_for_assigned_sites()
-        return [await self.get_stored_blend(key) for key in keys]
+        if not (job and job.board and all(key.round == job.round for key in keys)):
+            return [await self.get_stored_blend(key) for key in keys]
+        rows = job.board.find_rows([key.site_id for key in keys])
+        rows[rows >= 0] = np.where(job.board.mark_published(rows[rows >= 0]), rows[rows >= 0], -1)
+        read_blend = job.board.read_encoded_blend
+        return [None if row < 0 else msgspec.Raw(read_blend(row)) for row in rows.tolist()]
 
     async def get_stored_blend(self, key: BlendKey) -> Blend | None:
         """Return the blend if this node need not compute it."""

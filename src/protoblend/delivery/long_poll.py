@@ -3,6 +3,9 @@
 A poll is first checked by the state process, which names the site's latest closed round. It then
 gets the blend of that round, or of any later round whose board lists the site. Whenever a board
 cannot decide, or an operator has changed something since the check, the poll is checked again.
+
+A renewal repeats a poll that has just expired. It awaits its batch's read of the log like any other,
+but the earlier check still holds if that read finds no close and no operator's change.
 """
 
 import asyncio
@@ -50,6 +53,7 @@ class Poll:
         "deadline",
         "is_checking",
         "is_pending",
+        "is_renewal",
         "loss",
         "pending_round",
         "receipt_round",
@@ -65,7 +69,7 @@ class Poll:
         # The round whose blend the site expects. With `after=0`, it may not have uploaded yet.
         self.receipt_round = receipt_round or (self.after and self.after + 1)
         self.deadline = time.monotonic() + wait_seconds
-        self.is_pending, self.is_checking = True, False
+        self.is_pending, self.is_checking, self.is_renewal = True, False, False
         # Of the latest check, and of the first.
         self.checked, self.pending_round = _UNCHECKED, 0
         # The round whose blend is being computed or fetched (or 0), and how long it is awaited.
@@ -75,6 +79,9 @@ class Poll:
         # A retained round that has no blend for the site, because a record is lost.
         self.loss: tuple[int, Failure] | None = None
         self.timer_tick: int | None = None
+
+    def get_key(self) -> "_PollKey":
+        return self.authorization, self.site_id, self.after, self.receipt_round
 
     def accept_token(self) -> None:
         """Called after each successful check."""
@@ -91,7 +98,10 @@ class Poll:
         raise NotImplementedError
 
 
+_PollKey = tuple[str, str, int, int]
 _UNCHECKED = messages.CheckedState()
+# Lets a poll wait for a close.
+_NO_NEWER_ROUND = messages.SiteRounds(0, True)
 _is_pending = operator.attrgetter("is_pending")
 
 
@@ -133,6 +143,9 @@ class LongPolls:
         self._boards: dict[int, _OpenBoard] = {}
         self._lookups: dict[tuple[int, str], list[Poll]] = {}
         self._ready: collections.deque[tuple[Poll, BoardReader, int]] = collections.deque()
+        # The checks of the polls that expired since the last two calls of `send_lazy_checks`.
+        self._expired: dict[_PollKey, messages.CheckedState] = {}
+        self._older_expired: dict[_PollKey, messages.CheckedState] = {}
         self._release_time = -math.inf
         self._batch_ids = itertools.count()
         self._counts = messages.CountBlends(0, {}, False)
@@ -148,7 +161,11 @@ class LongPolls:
         self._polls[poll] = None
         is_long = poll.deadline - time.monotonic() >= _MIN_LAZY_WAIT_SECONDS
         will_wait = is_long and 0 < self._status.open_round <= poll.after + 1
-        self._queue_check(poll, is_lazy=is_trusted and will_wait)
+        if is_lazy := is_trusted and will_wait:
+            key = poll.get_key()
+            if checked := self._expired.pop(key, None) or self._older_expired.pop(key, None):
+                poll.checked, poll.is_renewal = checked, True
+        self._queue_check(poll, is_lazy=is_lazy)
 
     def end_poll(self, poll: Poll) -> None:
         """Also call this when the client disconnects."""
@@ -188,6 +205,7 @@ class LongPolls:
 
     def send_lazy_checks(self) -> None:
         """Call this several times a second."""
+        self._older_expired, self._expired = self._expired, {}
         polls, self._lazy_checks = self._lazy_checks, []
         self._send_checks(polls, is_lazy=True)
 
@@ -230,15 +248,23 @@ class LongPolls:
             batch = self._batches[batch_id := next(self._batch_ids)] = polls[start:][
                 :MAX_BATCH_SIZE
             ]
-            items = [(p.authorization, p.site_id, p.checked is _UNCHECKED) for p in batch]
+            items = [
+                (poll.authorization, poll.site_id, poll.checked is _UNCHECKED)
+                for poll in batch
+                if not poll.is_renewal
+            ]
             self._send_message(
                 messages.CheckPolls(batch_id, is_lazy * self._status.open_round, items)
             )
 
     def _apply_checks(self, checks: messages.PollChecks) -> None:
-        due_polls = []
-        for poll, result in zip(self._batches.pop(checks.batch_id), checks.results, strict=True):
-            if not poll.is_pending:
+        due_polls, results = [], iter(checks.results)
+        for poll in self._batches.pop(checks.batch_id):
+            result = _NO_NEWER_ROUND if poll.is_renewal else next(results)
+            is_outdated, poll.is_renewal = poll.is_renewal and poll.checked != checks.state, False
+            if is_outdated:
+                self._queue_check(poll)
+            if is_outdated or not poll.is_pending:
                 continue
             if isinstance(result, Failure):
                 self.end_poll(poll)
@@ -447,6 +473,7 @@ class LongPolls:
             detail = f"the blend of round {poll.round} is not ready yet"
             self.fail_poll(poll, UnavailableError(detail))
         elif poll.checked.open_round == self._status.open_round and poll.loss is None:
+            self._expired[poll.get_key()] = poll.checked
             self._answer_poll(poll, None)
         else:
             self._queue_check(poll)

@@ -20,6 +20,7 @@ class CheckPolls(Call):
     # While this round is open, no blend is due, so the follower's next read suffices. 0 if one is.
     lazy_round: int
     # The Authorization header, the site in the path, and whether it counts toward the rate limit.
+    # Renewals are left out, so it may be empty.
     polls: list[tuple[str, str, bool]]
 
 

@@ -14,6 +14,7 @@ from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.machine import ClusterState
 from protoblend.delivery import messages
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.messages import CurrentRound
 from protoblend.protocol.site_settings import SiteConfiguration
 from protoblend.rounds.clock import RoundClock
 from protoblend.rounds.compute_client import ComputeClient
@@ -27,6 +28,7 @@ from protoblend.serving.ipc.messages import Failure
 
 # For this long after the scheduled close, a request for the open round waits for the next one.
 _CLOSE_TIMEOUT_SECONDS = 0.5
+_CACHED_ROUND_SECONDS = 0.003
 
 # As in `CheckPolls`. The site is None if the route takes any valid token.
 _Request = tuple[str, str | None, bool]
@@ -46,12 +48,19 @@ class PollChecker:
         self._compute = compute
         self._start_time = time.monotonic()
         self._registry_version, self._registry_key = 0, object()
+        # The applied index, the monotonic expiry time, and the open round as of both.
+        self._cached_round: tuple[int, float, CurrentRound] | None = None
+        # No check outlasts a state that a majority has contradicted.
+        follower.discard_listeners.append(self._discard_checks)
 
     def get_registry_version(self) -> int:
         state = self._follower.current_state
         if (key := state and state.registry_version) != self._registry_key:
             self._registry_version, self._registry_key = self._registry_version + 1, key
         return self._registry_version
+
+    def _discard_checks(self) -> None:
+        self._registry_key, self._cached_round = object(), None
 
     async def check_polls(self, batch: messages.CheckPolls) -> messages.PollChecks:
         """The caller must send the result before its next `await`."""
@@ -101,16 +110,26 @@ class PollChecker:
                 results.append(messages.RoundCaller(index, None, None))
         if not indexes:
             return messages.RoundChecks(batch.batch_id, [], results)
-        current = self._clock.get_current_round()
+        current = self._get_current_round()
         rounds = [replace(current, configuration=configuration) for configuration in indexes]
         return messages.RoundChecks(batch.batch_id, rounds, results)
 
     async def _read_open_round(self) -> ClusterState:
         """A site cannot upload to a round whose close is being committed, and would back off."""
         await self._follower.synchronize()
-        if 0 < (overdue_seconds := self._clock.get_overdue_seconds()) < _CLOSE_TIMEOUT_SECONDS:
+        is_due = not self._get_current_round().seconds_until_close
+        overdue_seconds = self._clock.get_overdue_seconds() if is_due else 0
+        if 0 < overdue_seconds < _CLOSE_TIMEOUT_SECONDS:
             await self._follower.round_signal.wait(_CLOSE_TIMEOUT_SECONDS - overdue_seconds)
         return self._follower.state
+
+    def _get_current_round(self) -> CurrentRound:
+        """The batches of all front ends that shared a read also share this computation."""
+        index, now = self._follower.applied_index, time.monotonic()
+        if (cached := self._cached_round) is None or cached[0] != index or cached[1] < now:
+            current = self._clock.get_current_round()
+            cached = self._cached_round = index, now + _CACHED_ROUND_SECONDS, current
+        return cached[2]
 
     async def _check_tokens(
         self, requests: Sequence[_Request], synchronize: Callable[[bool], Awaitable[ClusterState]]
@@ -124,7 +143,7 @@ class PollChecker:
         is_stale = self._follower.is_stale
         verdicts = [None if is_stale else self._authenticate(*request) for request in requests]
         refusals = [verdict for verdict in verdicts if isinstance(verdict, Failure)]
-        if len(refusals) == len(verdicts):
+        if refusals and len(refusals) == len(verdicts):
             return None, refusals
         try:
             state = await synchronize(all(verdicts))

@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -115,11 +116,13 @@ async def test_an_owner_is_asked_once_it_or_this_node_has_computed_its_sites(nod
 @pytest.mark.parametrize("timeout_seconds", [0, 60])
 async def test_an_owner_waits_briefly_for_its_own_job(node, monkeypatch, timeout_seconds):
     monkeypatch.setattr(blend_source, "_LATE_OWNER_TIMEOUT_SECONDS", timeout_seconds)
-    call = asyncio.create_task(node.source.read_blends([blend_source.BlendKey(1, "a")]))
+    keys = [blend_source.BlendKey(1, site_id) for site_id in ("unknown", "a", "b")]
+    call = asyncio.create_task(node.source.read_blends(keys))
     await asyncio.wait([call], timeout=0.05 if timeout_seconds else 60)
     blend = node.compute_blend("a")
     node.job.is_finished.set()
-    assert await call == [blend if timeout_seconds else None]
+    expected = [None, blend if timeout_seconds else None, None]
+    assert msgspec.msgpack.encode(await call) == msgspec.msgpack.encode(expected)
 
 
 async def test_a_close_during_a_failed_fetch_does_not_change_the_round(node):

@@ -41,6 +41,7 @@ class Node:
     def __init__(self, has_boards):
         self.has_boards = has_boards
         self.failure, self.round_signal, self.entry_listeners = None, Signal(), []
+        self.applied_index, self.discard_listeners = 0, []
         self.state = self.current_state = SimpleNamespace(
             round=1,
             latest_rounds={},
@@ -81,6 +82,7 @@ class Node:
         self.state.latest_rounds.update(dict.fromkeys(site_ids, number))
         self.state.closed_rounds[number] = Mock(closes_at=600.0, closed_at=602.0)
         self.state.round += 1
+        self.applied_index += 1
         if self.has_boards:
             self.boards[number] = Board(number, np.array(sorted(site_ids), np.bytes_))
         self.round_signal.notify()
@@ -228,6 +230,51 @@ async def test_a_revoked_site_gets_no_204(node):
     node.revoke_site("a")
     await wait_until(lambda: node.replies, 20, 0.01)
     assert node.replies == {"a": [ErrorCode.UNAUTHORIZED]}
+
+
+async def renew_poll(node, site_id="a", **options):
+    """Let the poll of site `a` expire, and send another one while the log cannot be read."""
+    node.start_poll("a", wait_seconds=0.2)
+    await wait_until(lambda: node.replies, 20, 0.01)
+    assert (node.replies, node.checked_count) == ({"a": [None]}, 1)
+    node.is_log_readable.clear()
+    node.start_poll(site_id, is_trusted=True, **options)
+    node.polls.send_lazy_checks()
+    await run_iterations()
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_count"), [({}, 1), ({"after": 5}, 2), ({"site_id": "b"}, 2)]
+)
+async def test_only_the_same_poll_is_renewed_without_a_check(node, options, expected_count):
+    await renew_poll(node, **options)
+    node.is_log_readable.set()
+    await run_iterations()
+    assert (node.checked_count, node.lazy_flags) == (expected_count, [False, True])
+
+
+@pytest.mark.parametrize("change", ["close", "revocation", "no_quorum", "reload"])
+async def test_a_renewal_is_not_answered_before_the_read_of_the_log(node, change, monkeypatch):
+    monkeypatch.setattr(long_poll, "_MIN_LAZY_WAIT_SECONDS", 0)
+    await renew_poll(node, wait_seconds=0.01)
+    await asyncio.sleep(0.1)
+    assert node.replies == {"a": [None]}
+    if change == "close":
+        node.close_round("a")
+    elif change == "revocation":
+        node.revoke_site("a")
+    elif change == "reload":
+        node.revoked_site_ids.add("a")
+        node.discard_listeners[0]()
+    else:
+        node.failure = "no quorum"
+    node.is_log_readable.set()
+    await run_iterations()
+    if change == "close":
+        node.finish_blends(1, "a")
+        await run_iterations()
+    expected = {"close": 1, "no_quorum": ErrorCode.UNAVAILABLE}.get(change, ErrorCode.UNAUTHORIZED)
+    assert node.replies == {"a": [None, expected]}
 
 
 async def test_a_client_that_disconnects_gets_no_reply(node):

@@ -45,7 +45,8 @@ class BlendApi:
         if not wait_seconds:
             self.fetches.start_fetch(request, functools.partial(self.polls.fail_poll, poll))
         request.on_abort = poll.abort
-        self.polls.start_poll(poll, is_trusted=request.connection.is_trusted)
+        is_serving = self.state.status.unavailable_reason is None
+        self.polls.start_poll(poll, is_trusted=is_serving and request.connection.is_trusted)
 
     def maintain_polls(self) -> None:
         """Call this once in each status interval."""
