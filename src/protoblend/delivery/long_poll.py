@@ -4,8 +4,8 @@ A poll is first checked by the state process, which names the site's latest clos
 gets the blend of that round, or of any later round whose board lists the site. Whenever a board
 cannot decide, or an operator has changed something since the check, the poll is checked again.
 
-A renewal repeats a poll that has just expired. It awaits its batch's read of the log like any other,
-but the earlier check still holds if that read finds no close and no operator's change.
+A renewal repeats a poll that has just expired. It awaits its batch's read of the log too, but the
+earlier check still holds if that read finds no close and no operator's change.
 """
 
 import asyncio

@@ -34,8 +34,11 @@ MIN_CONNECTION_LEAD_SECONDS = 2.5
 # A standby connection that would be idle this long at the close is tested at a random time within
 # that period. In a shorter one, the tests of a large fleet delay its last uploads.
 MAX_STANDBY_IDLE_SECONDS = 180.0
-# The first watch is sent at most this long after the close.
+# In a small fleet, the first watch is sent at most this long after the close.
 MAX_WATCH_DELAY_SECONDS = 2.5
+# In a large one, it waits for `expected_blend_seconds` up to this limit, times a random factor. A
+# standby computes its own shards first, so it has no blend of a failed node before then.
+MAX_EXPECTED_BLEND_SECONDS, MAX_EXPECTED_BLEND_FACTOR = 10.0, 1.25
 # A missing standby connection is opened after this much silence, once nodes have noticed a pause.
 MIN_CONNECT_DELAY_SECONDS, MAX_CONNECT_DELAY_SECONDS = 2.0, 2.9
 # Watches that expire together, while nodes compute, would overload them.
@@ -134,6 +137,15 @@ class BlendPoll:
             return 0
         return self._get_seconds_until_close() + 2 * self._schedule.expected_blend_seconds
 
+    def _get_expected_silence_seconds(self) -> float:
+        """Return the time for which a watch would only take CPU time from the blends."""
+        seconds = min(self._schedule.expected_blend_seconds, MAX_EXPECTED_BLEND_SECONDS)
+        seconds *= random.uniform(1, MAX_EXPECTED_BLEND_FACTOR)
+        return min(
+            self._get_seconds_until_close() + seconds,
+            self._get_early_close_timeout() - MIN_HEDGE_DELAY_SECONDS,
+        )
+
     async def _wait_for_hedge(self, wait_seconds: int, polled_urls: Sequence[str]) -> None:
         start_time = time.monotonic()
         if self._get_seconds_until_close() > MIN_CONNECTION_LEAD_SECONDS:
@@ -148,7 +160,8 @@ class BlendPoll:
             if not self._find_standby(polled_urls):
                 # `_connect_standby` has its own random delay, and starts keepalive before it.
                 delay_seconds = MIN_HEDGE_DELAY_SECONDS
-            await asyncio.sleep(max(0, self._get_seconds_until_close()) + delay_seconds)
+            delay_seconds += max(0, self._get_seconds_until_close())
+            await asyncio.sleep(max(delay_seconds, self._get_expected_silence_seconds()))
             await self._watch_polled_node(polled_urls, start_time)
 
     async def _wait_until_overdue(self, wait_seconds: int, polled_urls: Sequence[str]) -> None:

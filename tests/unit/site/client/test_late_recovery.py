@@ -152,6 +152,20 @@ async def test_slow_blend_after_a_long_last_poll_is_not_hedged(
     assert cluster.count_requests("GET", "/blend") == 1
 
 
+@pytest.mark.parametrize(("expected_seconds", "has_watch"), [(0, True), (10, False)])
+async def test_no_watch_is_sent_while_the_blend_is_not_later_than_expected(
+    cluster, client, uploads, time_scale, expected_seconds, has_watch
+):
+    cluster.expected_blend_seconds = expected_seconds * time_scale
+    await client.send_upload(uploads[0])
+    cluster.close_time = time.monotonic()
+    await client.schedule.probe_current_round(cluster.urls[1])
+    cluster.nodes[0].fault = delay_responses(5 * time_scale, "/blend")
+    cluster.close_round()
+    await client.wait_for_blend()
+    assert (cluster.nodes[1].count_requests("GET", "/current") > 1) is has_watch
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
