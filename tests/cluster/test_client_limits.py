@@ -36,7 +36,9 @@ def api(start_module_cluster):
 
 def open_socket(api):
     node = api.cluster.nodes[0]
-    return socket.create_connection((node.host, node.port), 15)
+    connection = socket.create_connection((node.host, node.port), 15)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
 
 
 def open_stream(api):

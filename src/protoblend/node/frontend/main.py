@@ -24,6 +24,7 @@ from protoblend.serving.http.listener import Listener, get_max_connection_count
 from protoblend.serving.http.poller import SocketPoller
 from protoblend.serving.http.tls_transport import TlsTransport, allow_half_close
 from protoblend.serving.ipc import messages
+from protoblend.serving.ipc.garbage import GarbageCollector
 from protoblend.serving.ipc.supervisor import run_child
 
 # Sites must not starve replication, the close or the kernel.
@@ -40,15 +41,19 @@ _ACCEPT_DELAY_SECONDS = 0.002
 _RESERVE_ACCEPT_DELAY_SECONDS = 0.5
 # Leaves handshakes a tenth of the process's time at most.
 _FLOODED_HANDSHAKE_DELAY_SECONDS = 0.05
-# The poller's interval grows from zero to its maximum over this range of connection counts.
-_MIN_BATCHED_CONNECTION_COUNT, _MAX_BATCHED_CONNECTION_COUNT = 2048, 10_240
-_MAX_POLLER_INTERVAL_SECONDS = 0.05
+# A large fleet's standby connections can wait until the sites that poll have their blends.
+_DELIVERY_HANDSHAKE_DELAY_SECONDS = 0.004
+# From this many connections on, the sockets are polled at an interval.
+_MIN_BATCHED_CONNECTION_COUNT = 4096
+_POLLER_INTERVAL_SECONDS = 0.05
+# Between two exchanges with the state process during a series of handshakes.
+_EXCHANGE_INTERVAL_SECONDS = 0.008
 
 
 class FrontEndServer:
     def __init__(self, bundle: NodeBundle, settings: messages.FrontEndSettings) -> None:
         self._tls = load_public_key_pair(bundle)
-        self._key_version = 0
+        self._key_version, self._exchange_time = 0, 0.0
         self._connections: dict[HttpConnection, None] = {}
         self._state = StateClient(self._handle_status)
         self._admission = UploadAdmission()
@@ -71,6 +76,8 @@ class FrontEndServer:
         channel = self._state.channel
         await self._blends.channel.connect(self._poll_connection)
         await channel.connect(connection)
+        gc.freeze()
+        collector = GarbageCollector(lambda: self._blends.is_delivering, lambda: False)
         maintenance_time = scan_time = 0.0
         while not (channel.closed.done() or self._blends.channel.closed.done()):
             await asyncio.wait([channel.closed], timeout=messages.STATUS_INTERVAL_SECONDS)
@@ -82,19 +89,22 @@ class FrontEndServer:
                 maintenance_time = now + _MAINTENANCE_INTERVAL_SECONDS
                 _enforce_timeouts(self._limits.timed_connections, now)
                 self._reload_certificate()
+                await collector.collect_young_objects()
             if now > scan_time:
                 scan_time = now + _IDLE_SCAN_INTERVAL_SECONDS
                 _enforce_timeouts(self._connections, now)
+                await collector.collect_old_objects()
 
     def _start_connection(self, accepted: socket.socket) -> None:
         # A poll takes several messages, each of which would wait for an iteration's handshakes.
-        self._blends.exchange_messages()
+        if (now := time.monotonic()) > self._exchange_time + _EXCHANGE_INTERVAL_SECONDS:
+            self._exchange_time = now
+            self._blends.exchange_messages()
         connection = HttpConnection(self._handle_request, self._connections, self._limits)
         transport = TlsTransport(connection, self._tls.context, self._poller, accepted)
         if not transport.is_closing():
             connection.attach_transport(transport)
             self._limits.add_connection(connection)
-        self._blends.exchange_messages()
 
     def _reload_certificate(self) -> None:
         """A client learns of a rotation from the new certificate, so it must connect again."""
@@ -134,13 +144,13 @@ class FrontEndServer:
             listener.accept_delay_seconds = _ACCEPT_DELAY_SECONDS
         else:
             listener.accept_delay_seconds = 0.0
-        is_flooded = self._admission.is_flooded
-        listener.handshake_delay_seconds = is_flooded * _FLOODED_HANDSHAKE_DELAY_SECONDS
-        listener.overload_seconds = status.overload_seconds
-        fraction = (count - _MIN_BATCHED_CONNECTION_COUNT) / (
-            _MAX_BATCHED_CONNECTION_COUNT - _MIN_BATCHED_CONNECTION_COUNT
+        listener.handshake_delay_seconds = max(
+            self._admission.is_flooded * _FLOODED_HANDSHAKE_DELAY_SECONDS,
+            self._blends.is_delivering * _DELIVERY_HANDSHAKE_DELAY_SECONDS,
         )
-        self._poller.interval_seconds = min(max(fraction, 0), 1) * _MAX_POLLER_INTERVAL_SECONDS
+        listener.overload_seconds = status.overload_seconds
+        is_batched = count >= _MIN_BATCHED_CONNECTION_COUNT
+        self._poller.interval_seconds = is_batched * _POLLER_INTERVAL_SECONDS
 
 
 def _enforce_timeouts(connections: Iterable[Connection], now: float) -> None:
@@ -151,9 +161,7 @@ def _enforce_timeouts(connections: Iterable[Connection], now: float) -> None:
 async def _serve_sites(
     bundle: NodeBundle, connection: socket.socket, settings: messages.FrontEndSettings
 ) -> None:
-    server = FrontEndServer(bundle, settings)
-    gc.freeze()
-    await server.serve(connection)
+    await FrontEndServer(bundle, settings).serve(connection)
 
 
 if __name__ == "__main__":

@@ -188,12 +188,14 @@ class HttpConnection(asyncio.Protocol):
         "_active",
         "_connections",
         "_handle_request",
+        "_has_input_ended",
         "_head_size_bytes",
         "_head_without_upgrade",
         "_headers",
         "_incoming",
         "_input_size_bytes",
         "_is_advancing",
+        "_is_in_message",
         "_is_reading_paused",
         "_open_time",
         "_parser",
@@ -236,8 +238,11 @@ class HttpConnection(asyncio.Protocol):
         self.is_writing_paused = False
         self._handle_request = handle_request
         self._connections = connections
-        # None once the rest of the input is ignored.
-        self._parser: httptools.HttpRequestParser | None = httptools.HttpRequestParser(self)
+        # None between messages, because it takes 1 KB.
+        self._parser: httptools.HttpRequestParser | None = None
+        self._is_in_message = False
+        # If true, the rest of the input is ignored.
+        self._has_input_ended = False
         self._open_time = self._response_time = time.monotonic()
         self._url = b""
         self._headers: dict[bytes, bytes] = {}
@@ -340,6 +345,7 @@ class HttpConnection(asyncio.Protocol):
         self._connections.pop(self, None)
         self.limits.timed_connections.discard(self)
         request = self._active
+        self._has_input_ended = True
         # These are reference cycles.
         self._parser = self._incoming = self._active = self.on_writable = None
         self._queue.clear()
@@ -358,16 +364,20 @@ class HttpConnection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         self._unparsed_size_bytes += len(data)
         self._input_size_bytes += _HEAD_MEMORY_FACTOR * len(data)
-        while self._parser is not None:
+        while not self._has_input_ended:
+            if self._parser is None:
+                self._parser = httptools.HttpRequestParser(self)
             try:
                 self._parser.feed_data(data)
+                if not self._is_in_message:
+                    self._parser = None
                 if self._unparsed_size_bytes > MAX_HEAD_SIZE_BYTES:
                     self._end_input(InvalidRequestError(_HEAD_SIZE_MESSAGE))
                 break
             except httptools.HttpParserUpgrade as upgrade:
                 # The parser stops after a head that offers an upgrade. The offer is ignored.
                 data = self._head_without_upgrade + data[upgrade.args[0] :]
-                self._parser, self._head_without_upgrade = httptools.HttpRequestParser(self), b""
+                self._parser, self._head_without_upgrade = None, b""
             except httptools.HttpParserError as error:
                 if isinstance(error.__context__, InvalidRequestError):
                     self._end_input(error.__context__)
@@ -381,7 +391,7 @@ class HttpConnection(asyncio.Protocol):
 
     def eof_received(self) -> bool:
         """The complete requests are still answered (RFC 9112, section 9.6)."""
-        if self._parser is not None:
+        if not self._has_input_ended:
             is_truncated = self._incoming is not None or self._url
             self._end_input(
                 InvalidRequestError("The request is truncated") if is_truncated else None
@@ -389,6 +399,9 @@ class HttpConnection(asyncio.Protocol):
         self.advance_queue()
         self._probe_client(self._active)
         return True
+
+    def on_message_begin(self) -> None:
+        self._is_in_message = True
 
     def on_url(self, url: bytes) -> None:
         self._url += url
@@ -432,11 +445,11 @@ class HttpConnection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         if self._incoming is not None:
             self._incoming.is_body_complete = True
-        self._incoming, self._head_size_bytes = None, 0
+        self._incoming, self._head_size_bytes, self._is_in_message = None, 0, False
 
     def _end_input(self, error: InvalidRequestError | None) -> None:
         """Close after the responses to the complete requests, and then to `error`."""
-        self._parser = None
+        self._parser, self._has_input_ended = None, True
         if error is not None:
             self._refusal = (
                 f"{_STATUS_LINES[error.status]}{_format_date_header(int(time.time()))}"
@@ -463,7 +476,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _start_next_request(self) -> bool:
         if (request := self._active) is not None:
-            if self._parser is None and not request.is_body_complete:
+            if self._has_input_ended and not request.is_body_complete:
                 self._end_invalid_body(request)
                 return False
             # Closing on unread data would reset the connection, which can discard the response.
@@ -475,7 +488,7 @@ class HttpConnection(asyncio.Protocol):
             if not request.keeps_alive or self.is_draining:
                 self._transport.close()
                 return False
-        if not self._queue and self._parser is None:
+        if not self._queue and self._has_input_ended:
             self._refuse_input()
         if not self._queue or self.is_writing_paused:
             return False

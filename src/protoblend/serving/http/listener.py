@@ -24,6 +24,7 @@ import aiofastnet
 from protoblend.config.node import ConfigError, NodeConfig
 from protoblend.protocol.limits import MIN_SHED_DELAY_SECONDS
 from protoblend.runtime.tasks import spawn_task
+from protoblend.serving.http.handshake_queue import HandshakeQueue
 from protoblend.serving.http.poller import SocketPoller
 from protoblend.serving.http.tcp_info import ESTABLISHED, TICK_SECONDS, read_tcp_info
 
@@ -32,7 +33,7 @@ logger = logging.getLogger(__name__)
 # The kernel lowers this to net.core.somaxconn.
 _BACKLOG = 65535
 # A handshake takes 0.5 ms with X25519, and 5 ms where the client prefers P-384.
-_MAX_ACCEPTS_PER_ITERATION = 8
+_MAX_HANDSHAKES_PER_ITERATION = 32
 # On a slow or shared core, that many would delay requests on open connections until they time out.
 _MAX_SECONDS_PER_ITERATION = 0.04
 # Closing a connection without a handshake takes 0.03 ms.
@@ -154,8 +155,7 @@ class Listener:
         # For how long the node has been deferring connections.
         self.overload_seconds = 0.0
         self._counts = collections.Counter[str]()
-        # Accepted connections without a handshake, oldest first, each with the time to shed it.
-        self._deferred = collections.deque[tuple[float, socket.socket]]()
+        self._queue = HandshakeQueue()
         self._is_serving_deferred = False
         self._server = server
         self._server.setblocking(False)
@@ -182,8 +182,8 @@ class Listener:
         if self._server.fileno() >= 0:
             self._poller.watch_socket(self._server.fileno(), self, 0)
             self._server.close()
-        while self._deferred:
-            self._shed_connection(self._deferred.pop()[1])
+        while self._queue:
+            self._shed_connection(self._queue.take_oldest_connection())
 
     def handle_event(self) -> None:
         if delay_seconds := max(self.accept_delay_seconds, self.handshake_delay_seconds):
@@ -204,19 +204,20 @@ class Listener:
             self._accept_connections()
 
     def _accept_connections(self) -> None:
-        deadline = time.monotonic() + _MAX_SECONDS_PER_ITERATION
+        now = time.monotonic()
         backlog_length = read_tcp_info(self._server)[1] if self._uses_tls else math.inf
         if not backlog_length:
             return
         # A request takes several iterations, and waits for the handshakes of each.
-        is_paced = self.handshake_delay_seconds or backlog_length < _MIN_OVERLOAD_BACKLOG_LENGTH
-        max_count = 1 if is_paced else _MAX_ACCEPTS_PER_ITERATION
+        is_short = backlog_length < _MIN_OVERLOAD_BACKLOG_LENGTH
+        is_paced = is_short or self.handshake_delay_seconds or self._queue.has_due_connection(now)
+        max_count = 1 if is_paced else _MAX_HANDSHAKES_PER_ITERATION
         for _ in range(_MAX_REJECTIONS_PER_ITERATION):
             try:
                 connection = self._server.accept()[0]
-                if self._deferred and connection.fileno() >= self._max_deferred_descriptor:
+                if self._queue and connection.fileno() >= self._max_deferred_descriptor:
                     # The new connection takes the descriptor of the oldest deferred one.
-                    self._shed_connection(self._deferred.popleft()[1])
+                    self._shed_connection(self._queue.take_oldest_connection())
                     with connection:
                         connection = connection.dup()
             except (BlockingIOError, ConnectionAbortedError):
@@ -232,7 +233,7 @@ class Listener:
             if is_full:
                 self._pause_accepting(_RETRY_SECONDS)
             max_count -= 1
-            if is_full or not max_count or time.monotonic() > deadline:
+            if is_full or not max_count or time.monotonic() > now + _MAX_SECONDS_PER_ITERATION:
                 return
 
     def _admit_handshake(self, connection: socket.socket) -> bool:
@@ -242,47 +243,58 @@ class Listener:
         that is about to time out, and the node would serve nobody.
         """
         state, _, delay_milliseconds = read_tcp_info(connection)
-        delay_seconds, now = delay_milliseconds / 1000, time.monotonic()
+        delay_seconds = delay_milliseconds / 1000
         has_spare_descriptors = connection.fileno() < self._max_deferred_descriptor
-        max_delay_seconds = min(
-            max(MIN_SHED_DELAY_SECONDS, _HANDSHAKE_DELAY_FRACTION * self.overload_seconds),
-            _MAX_HANDSHAKE_DELAY_SECONDS if has_spare_descriptors else MIN_SHED_DELAY_SECONDS,
-        )
         if state != ESTABLISHED:
             self._shed_connection(connection)
         elif read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH:
             return True
-        elif delay_seconds > max_delay_seconds:
+        elif delay_seconds > (
+            _MAX_HANDSHAKE_DELAY_SECONDS if has_spare_descriptors else MIN_SHED_DELAY_SECONDS
+        ):
             self._shed_connection(connection)
         elif delay_seconds > _DEFERRAL_DELAY_SECONDS and has_spare_descriptors:
-            self._counts["deferred"] += 1
-            if not self._is_serving_deferred:
-                self._is_serving_deferred = True
-                self._loop.call_soon(self._serve_deferred_connections)
-            self._deferred.append((now + max_delay_seconds - delay_seconds, connection))
+            self._defer_connection(connection, time.monotonic() - delay_seconds)
         else:
             return True
         return False
 
+    def _defer_connection(self, connection: socket.socket, arrival_time: float) -> None:
+        self._counts["deferred"] += 1
+        if not self._is_serving_deferred:
+            self._is_serving_deferred = True
+            self._loop.call_soon(self._serve_deferred_connections)
+        seconds = max(_HANDSHAKE_DELAY_FRACTION * self.overload_seconds, MIN_SHED_DELAY_SECONDS)
+        timeout_seconds = min(seconds, _MAX_HANDSHAKE_DELAY_SECONDS) + TICK_SECONDS
+        self._queue.add_connection(connection, arrival_time, timeout_seconds)
+
     def _serve_deferred_connections(self) -> None:
-        """Shed the expired ones, and start the newest if the backlog is empty."""
-        while self._deferred and self._deferred[0][0] + TICK_SECONDS < time.monotonic():
-            self._shed_connection(self._deferred.popleft()[1])
-        retry_seconds = min(self.accept_delay_seconds, _DEFERRED_RETRY_SECONDS)
-        while self._deferred and not read_tcp_info(self._server)[1]:
-            connection = self._deferred.pop()[1]
+        """Shed the expired ones. Start the due ones, and others if the backlog is empty."""
+        now, queue = time.monotonic(), self._queue
+        while connection := queue.take_expired_connection(now):
+            self._shed_connection(connection)
+        max_count = count = 1 if self.handshake_delay_seconds else _MAX_HANDSHAKES_PER_ITERATION
+        while (
+            count
+            and queue
+            and time.monotonic() < now + _MAX_SECONDS_PER_ITERATION
+            and (queue.has_due_connection(now) or not read_tcp_info(self._server)[1])
+        ):
+            connection = queue.take_next_connection(now)
             if read_tcp_info(connection)[0] == ESTABLISHED:
                 self._start_handshake(connection)
-                retry_seconds = 0.0
-                break
-            self._shed_connection(connection)
-        self._is_serving_deferred = bool(self._deferred)
-        if self._deferred:
-            delay_seconds = max(retry_seconds, self.handshake_delay_seconds)
+                count -= 1
+            else:
+                self._shed_connection(connection)
+        self._is_serving_deferred = bool(queue)
+        if queue:
+            seconds = min(self.accept_delay_seconds, _DEFERRED_RETRY_SECONDS) * (count == max_count)
+            delay_seconds = max(seconds, self.handshake_delay_seconds)
             self._loop.call_later(delay_seconds, self._serve_deferred_connections)
 
     def _start_handshake(self, connection: socket.socket) -> None:
         self._counts["accepted"] += 1
+        self._queue.count_handshake(time.monotonic())
         with contextlib.suppress(OSError):
             self._start_connection(connection)
 

@@ -20,7 +20,7 @@ class SocketHandler(Protocol):
 
 class SocketPoller:
     def __init__(self) -> None:
-        # If not zero, an event that follows another waits for the next multiple of this interval.
+        # If not zero, an event that follows an empty poll waits for the next multiple of this.
         self.interval_seconds = 0.0
         self._epoll = select.epoll()
         self._handlers: dict[int, SocketHandler] = {}
@@ -42,15 +42,15 @@ class SocketPoller:
         self._handle_events()
         if self.interval_seconds:
             self._loop.remove_reader(self._epoll)
-            self._loop.call_soon(self._drain_events, True)
+            self._loop.call_soon(self._poll_periodically)
 
-    def _drain_events(self, has_had_events: bool) -> None:
-        """Handle events until there is none, and then wait for the end of the interval."""
+    def _poll_periodically(self) -> None:
         if self._handle_events():
-            self._loop.call_soon(self._drain_events, True)
-        elif has_had_events and (interval := self.interval_seconds):
-            self._loop.call_later(interval - time.monotonic() % interval, self._drain_events, False)
+            self._loop.call_soon(self._poll_periodically)
+        elif interval := self.interval_seconds:
+            self._loop.call_later(interval - time.monotonic() % interval, self._poll_periodically)
         else:
+            # The kernel then visits every watched socket, so this must be rare.
             self._loop.add_reader(self._epoll, self._handle_readable)
 
     def _handle_events(self) -> bool:

@@ -9,7 +9,7 @@ from protoblend.node.frontend.blend_api import BlendApi
 async def test_a_poll_is_sent_for_its_check_before_the_next_handshake(monkeypatch):
     """Under a flood, each iteration of the loop has handshakes, and clients have short timeouts."""
     own_end, state_end = socket.socketpair()
-    server, frames = Mock(_blends=BlendApi(Mock(), 60.0)), []
+    server, frames = Mock(_blends=BlendApi(Mock(), 60.0), _exchange_time=0), []
 
     def start_handshake(*arguments):
         with contextlib.suppress(BlockingIOError):

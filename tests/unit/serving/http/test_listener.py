@@ -52,11 +52,11 @@ async def run_iterations(count):
 async def test_one_iteration_accepts_several_connections_but_not_all(connect_clients, monkeypatch):
     clock = SimpleNamespace(monotonic=itertools.count(step=0.001).__next__)
     monkeypatch.setattr(listener, "time", clock)
-    _, accepted = connect_clients(64)
-    await run_iterations(5)
-    assert 16 <= len(accepted) <= 40
+    _, accepted = connect_clients(120)
+    await run_iterations(3)
+    assert 16 <= len(accepted) <= 64
     await run_iterations(50)
-    assert len(accepted) == 64
+    assert len(accepted) == 120
 
 
 async def test_a_client_that_gave_up_in_the_backlog_gets_no_handshake(connect_clients):

@@ -1,0 +1,59 @@
+"""The queue under a simulated overload: 100 handshakes a second, and clients that retry."""
+
+import heapq
+import random
+
+import pytest
+
+from protoblend.serving.http.handshake_queue import HandshakeQueue
+
+RATE = 100
+
+
+def simulate_recovery(client_count, timeout_seconds, max_backoff_seconds):
+    """Return the time of the last success, and the handshakes of clients that then timed out."""
+    random.seed(0)
+    generator, queue = random.Random(0), HandshakeQueue()
+    arrivals = sorted(generator.uniform(0, 3) for _ in range(client_count))
+    now = wasted_count = 0
+
+    def retry(arrival_time, failure_time):
+        failure_time = min(failure_time, arrival_time + timeout_seconds)
+        heapq.heappush(arrivals, failure_time + generator.uniform(0, max_backoff_seconds))
+
+    while arrivals or queue:
+        now += 1 / RATE
+        while arrivals and arrivals[0] <= now:
+            queue.add_connection((time := heapq.heappop(arrivals),), time, min(8, 1 + now / 3))
+        while connection := queue.take_expired_connection(now):
+            retry(*connection, now)
+        while queue:
+            (arrival_time,) = queue.take_next_connection(now)
+            if now < arrival_time + timeout_seconds:
+                queue.count_handshake(now)
+                if now + 0.2 > arrival_time + timeout_seconds:
+                    wasted_count += 1
+                    retry(arrival_time, now + 0.2)
+                break
+            retry(arrival_time, now)
+    return now, wasted_count
+
+
+def test_the_node_does_not_idle_while_the_last_clients_back_off():
+    seconds, wasted_count = simulate_recovery(4000, 10, 5)
+    assert wasted_count == 0
+    assert seconds < 4000 / RATE + 1
+
+
+@pytest.mark.parametrize("timeout_seconds", [3, 4.7, 5, 6, 6.6, 7, 8])
+@pytest.mark.parametrize("max_backoff_seconds", [0, 15])
+def test_clients_with_short_timeouts_waste_few_handshakes(timeout_seconds, max_backoff_seconds):
+    assert simulate_recovery(2000, timeout_seconds, max_backoff_seconds)[1] < 0.15 * 2000
+
+
+def test_a_connection_without_a_reservation_gives_up_its_descriptor_first():
+    queue = HandshakeQueue()
+    queue.count_handshake(0)
+    for index in range(3):
+        queue.add_connection(index, 0, 1)
+    assert [queue.take_oldest_connection() for _ in range(3)] == [1, 2, 0]
