@@ -12,7 +12,12 @@ from protoblend.aggregation.peer.blending.fleet import Fleet
 from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
 from protoblend.aggregation.peer.planning import TAGS_ONLY_CELL
-from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
+from protoblend.aggregation.peer.search.distances import (
+    NO_PEER_KEY,
+    SITE_MASK,
+    decode_distances,
+    split_queries,
+)
 from protoblend.aggregation.peer.search.local_scales import Candidates, LocalScales, ScaleQueries
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
 from protoblend.aggregation.peer.search.selection import list_smallest_keys
@@ -58,8 +63,17 @@ class PeerBlender:
         self._noise = noise = compute_noise(self._rows.weights, self._inverse_counts)
         self._has_classes, self._has_mean = noise > 0, table.mean_addresses != 0
         self._relative_noise = noise / space.typical_noise
-        if space.room_types:
-            self._room_types = space.room_types.infer_types(recipients)
+        self._limit_factors = np.ones(len(noise))
+        if types := space.room_types:
+            self._room_types = types.infer_types(recipients)
+            self._preferences = rule.compute_preferences(
+                self._rows.weights[:, :CLASS_COUNT],
+                self._has_mean,
+                space.peer_penalties,
+                types.is_verified,
+                parameters,
+            )
+            self._limit_factors = self._preferences.limit_factors
 
     def compute_tile(self) -> TileBlends:
         sites = np.arange(len(self._noise))
@@ -241,7 +255,9 @@ class PeerBlender:
                     NO_PEER_KEY
                 )
                 nearest_keys = list_smallest_keys(keys, rule.BANDWIDTH_RANK)
-            scale_queries = ScaleQueries(queries, masks, types, self._noise[sites], limits)
+            scale_queries = ScaleQueries(
+                queries, masks, types, self._noise[sites], limits, self._limit_factors[sites]
+            )
             limits = scales.raise_limits(scale_queries, keys, nearest_keys, candidates)
         return keys, limits
 
@@ -270,7 +286,7 @@ class PeerBlender:
             return keys, limits
 
         peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
-        searches = map(compare_part, split_evenly(sites, TILE_SIZE))
+        searches = map(compare_part, split_queries(sites, candidates.panels))
         own = self._select_own_rows(sites)
         is_offset_only = self._table.find_offset_only(sites)
         is_inside = np.zeros(len(sites), np.bool_)
@@ -281,13 +297,7 @@ class PeerBlender:
         if types is None:
             reach = Reach(np.ones(len(sites)), np.ones(len(sites)), is_inside)
             return blend_tile(fleet, own, peers, searches, reach, is_offset_only, output)
-        preferences = rule.compute_preferences(
-            queries.weights[:, :CLASS_COUNT],
-            self._has_mean[sites],
-            self._space.peer_penalties[peers],
-            types.is_verified,
-            parameters,
-        )
+        preferences = self._preferences.select_sites(sites, peers)
         reach = Reach(preferences.limit_factors, preferences.bandwidth_factors, is_inside)
         own_types = SiteTypes._make(values[sites] for values in self._room_types)
         if fleet.stages.checks_other_types:

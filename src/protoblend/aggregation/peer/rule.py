@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import (
     Floats,
+    Integers,
     compute_decay,
     compute_lower_median,
     sum_columns,
@@ -38,7 +39,6 @@ _SUFFICIENT_PEER_EVIDENCE = 6.0
 # For a site without labels, the bandwidth and the distance limit grow by these multiples.
 _BANDWIDTH_GROWTH = 1.5
 _LIMIT_GROWTH = 3.0
-MAX_LIMIT_FACTOR = 1 + _LIMIT_GROWTH
 # The share of `room_type_penalty` that applies if the fleet's means do not confirm its tags.
 _UNVERIFIED_PENALTY_SHARE = 0.003
 
@@ -141,6 +141,9 @@ class Preferences(NamedTuple):
     # `[query]` and `[peer]`: each distance is multiplied by 1 plus their product.
     deficits: Floats
     peer_penalties: Floats
+
+    def select_sites(self, queries: Integers, peers: Integers) -> "Preferences":
+        return Preferences._make([*(row[queries] for row in self[:-1]), self.peer_penalties[peers]])
 
 
 def compute_preferences(

@@ -35,7 +35,7 @@ from protoblend.aggregation.quantization import (
     allocate_queries,
     quantize_queries,
 )
-from protoblend.aggregation.sites import ROW_COUNT
+from protoblend.aggregation.sites import ROW_COUNT, TILE_SIZE, split_evenly
 
 SITE_BIT_COUNT = 24
 SITE_MASK = (1 << SITE_BIT_COUNT) - 1
@@ -45,6 +45,8 @@ NO_PEER_KEY = 0x7FF << 52
 _CHUNK_GROUP_COUNT = 16
 _CHUNK_SIZE = _CHUNK_GROUP_COUNT * LANE_COUNT
 _PREFETCH_SIZE_BYTES = 1024
+# Bounds the memory of a part's keys.
+_MAX_DOUBLED_PART_PEER_COUNT = 8192
 
 
 class _Workspace(NamedTuple):
@@ -85,6 +87,12 @@ def compare_rows(
         panels, queries.addresses, queries.weights, own_sites, parameters, workspace, keys
     )
     return Comparison(keys, workspace.nearest_keys, workspace.queries)
+
+
+def split_queries(sites: Integers, panels: Panels) -> list[Integers]:
+    """Return `sites` in parts for `compare_rows`, which reads all `panels` once for each."""
+    is_large = panels.group_sites.size > _MAX_DOUBLED_PART_PEER_COUNT
+    return split_evenly(sites, TILE_SIZE if is_large else 2 * TILE_SIZE)
 
 
 def decode_distances(keys: Integers) -> Floats:

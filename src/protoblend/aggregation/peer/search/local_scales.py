@@ -21,6 +21,7 @@ from protoblend.aggregation.peer.search.distances import (
     SITE_MASK,
     decode_distances,
     insert_key,
+    split_queries,
 )
 from protoblend.aggregation.peer.search.refinement import compute_refined_keys
 from protoblend.aggregation.peer.search.selection import list_smallest_keys
@@ -30,7 +31,7 @@ from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags
 from protoblend.aggregation.peer.search.type_limits import is_type_match
 from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
 from protoblend.aggregation.quantization import SiteRows
-from protoblend.aggregation.sites import TILE_SIZE, SiteTable, sample_evenly, split_evenly
+from protoblend.aggregation.sites import SiteTable, sample_evenly
 
 # A site needs a local scale if its bandwidth exceeds this share of its distance limit.
 _MAX_BANDWIDTH_SHARE = 0.5
@@ -65,6 +66,8 @@ class ScaleQueries(NamedTuple):
     noise: Floats
     # The distance limits by the fleet scale.
     limits: Floats
+    # See `Reach`. A key beyond this multiple of the final limit has no effect.
+    limit_factors: Floats
 
 
 class ScaleSites(NamedTuple):
@@ -183,7 +186,7 @@ class LocalScales:
         distances = decode_distances(selected_keys)
         is_checked = (
             (distances > queries.limits[indices, None])
-            & (distances <= rule.MAX_LIMIT_FACTOR * local_limits[indices, None])
+            & (distances <= (local_limits * queries.limit_factors)[indices, None])
             & _mark_comparable(queries.class_masks[indices], self._sites.class_masks[peers])
         )
         is_unlike = self._mark_unlike(queries.rows.select_sites(indices), selected_keys, is_checked)
@@ -199,7 +202,7 @@ class LocalScales:
         cell, panels = candidates
         known = self._bandwidths.setdefault(cell, {})
         missing = sorted({site for site in sites.tolist() if site not in known})
-        for block in split_evenly(np.array(missing, np.int64), TILE_SIZE):
+        for block in split_queries(np.array(missing, np.int64), panels):
             all_keys, keys = self.compute_keys(
                 panels, self._signatures.select_queries(block), block
             )
