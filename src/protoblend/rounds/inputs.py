@@ -8,12 +8,14 @@ read and described only once. See journal/sharded-inputs.md.
 
 import asyncio
 import collections
+import contextlib
 import math
 import time
 from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.aggregation import (
     SUPPORTED_ALGORITHM_VERSIONS,
@@ -40,7 +42,7 @@ from protoblend.rounds.index import (
     convert_columns,
     merge_indexes,
 )
-from protoblend.rounds.shards import OWNER_RANK, STANDBY_RANK, ShardRanks
+from protoblend.rounds.shards import NO_SHARDS, OWNER_RANK, STANDBY_RANK, ShardMask, ShardRanks
 from protoblend.rounds.state_copy import StateCopy
 from protoblend.runtime.tasks import release_gradually, spawn_task
 
@@ -63,6 +65,9 @@ _PREFETCH_FRACTION_UNTIL_CLOSE = 0.25
 # this long before the close: a margin, and a generous time for each.
 _REPLACEMENT_MARGIN_SECONDS = 2.0
 _SECONDS_PER_REPLACEMENT = 0.0002
+# If this many references must be read, up to this multiple of other uploads is read with them.
+_MIN_SINGLE_PASS_COUNT = 16384
+_MAX_SINGLE_PASS_RATIO = 4
 # After a close, the job takes the uploads that no prefetch saw from the round before.
 _PREVIOUS_INDEX_SECONDS = 30.0
 
@@ -179,8 +184,11 @@ class RoundInputs:
             self._newest_index = source.record, index
         return source.record, index
 
-    async def load_round(self, round_number: int) -> RoundData:
-        """Return a closed round with every reference of a space, or raise `ProblemError`."""
+    async def load_round(self, round_number: int, shards: ShardMask = NO_SHARDS) -> RoundData:
+        """Return a closed round with every reference of a space, or raise `ProblemError`.
+
+        The caller will also load the uploads of `shards`.
+        """
         record, index = await self.load_index(round_number)
         if record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
             raise UnavailableError(f"this node lacks algorithm version {record.algorithm_version}")
@@ -190,6 +198,8 @@ class RoundInputs:
                 select_references, record, SiteIds(index), index.sketches
             )
             rows, is_newest = np.flatnonzero(mask), round_number >= self._copy.state.round - 1
+            if is_newest:
+                await self._read_in_one_pass(index, mask, shards)
             references = await self.load_uploads(index, rows, retain=is_newest)
             if len(references) == len(rows):
                 return references, {}
@@ -204,6 +214,17 @@ class RoundInputs:
             load_references(), asyncio.to_thread(index.compute_input_digest)
         )
         return RoundData(record, index, references, input_digest, lost_spaces)
+
+    async def _read_in_one_pass(
+        self, index: ReceiptIndex, is_reference: NDArray[np.bool_], shards: ShardMask
+    ) -> None:
+        """After a restart, reading the references alone would read whole segments once more."""
+        rows = _copy_uploads(index, np.flatnonzero(is_reference), self._list_indexes())
+        if len(rows) > _MIN_SINGLE_PASS_COUNT:
+            other_rows = np.flatnonzero(shards[index.shards] & ~is_reference)
+            rows = np.append(rows, other_rows[: _MAX_SINGLE_PASS_RATIO * len(rows)])
+            with contextlib.suppress(UnavailableError):
+                await self.load_uploads(index, rows, retain=True)
 
     async def load_uploads(
         self, index: ReceiptIndex, rows: Rows, *, retain: bool = False

@@ -240,7 +240,7 @@ class RoundJob:
                 self.board, self.is_started = Board(self.round, index.site_ids, file), True
                 self._queue = TileQueue(len(index.site_ids))
                 self._listener.record_progress()
-            data = await self._inputs.load_round(self.round)
+            data = await self._inputs.load_round(self.round, self._assigned_shards)
             self.load_seconds = time.monotonic() - start_time
             self.loaded = await LoadedRound.prepare(data, self._inputs, self._pool)
             self.prepare_seconds = time.monotonic() - start_time - self.load_seconds

@@ -164,6 +164,17 @@ async def test_a_replaced_upload_is_prefetched_only_near_the_close(cluster):
     assert len(node.read_digests) == len(SITE_IDS) + 10
 
 
+async def test_a_restarted_node_reads_the_references_and_its_shards_in_one_pass(
+    cluster, monkeypatch
+):
+    monkeypatch.setattr(inputs_module, "_MIN_SINGLE_PASS_COUNT", 0)
+    await cluster.close_round()
+    node = Node(cluster, "abcdefghijkl")
+    data = await node.inputs.load_round(1, node.ranks < STANDBY_RANK)
+    own_site_ids = {site_id for site_id in SITE_IDS if node.get_rank(site_id) < STANDBY_RANK}
+    assert len(node.read_digests) == len(own_site_ids | data.references.keys()) > REFERENCE_COUNT
+
+
 async def test_a_lost_upload_costs_other_sites_their_blends_only_if_it_is_a_reference(cluster):
     await cluster.close_round()
     data = await Node(cluster, "abc").inputs.load_round(1)

@@ -50,8 +50,8 @@ _Request = messages.ComputeCall | queries.Query
 _LIVE_ROUND_NICENESS = 1
 _OLD_ROUND_NICENESS = 8
 # Each status wakes every front end, so those of a large round are further apart.
-_STATUS_SPACING_SECONDS_PER_SITE = 2.5e-7
-_MAX_STATUS_SPACING_SECONDS = 0.05
+_STATUS_SPACING_SECONDS_PER_SITE = 5e-7
+_MAX_STATUS_SPACING_SECONDS = 0.2
 _IDLE_SECONDS = 1.0
 
 
