@@ -4,9 +4,10 @@
     python -m benchmarks.fleet_load --cores-per-node 4 --sites 400000 --fault pause
     python -m benchmarks.fleet_load --cores-per-node 4 --sites 20000 --interval 40 --mode new
 
-It needs a C++20 compiler and the headers of OpenSSL 3. Uploads are open-loop, and a latency counts
-from the scheduled upload or close, through every refusal, timeout and retry. The exit status is 1
-on a violation. journal/load-driver.md describes the traffic and the checks.
+It needs a C++20 compiler and the headers of OpenSSL 3, or of BoringSSL with its paths in CXXFLAGS,
+which a restart of a large fleet needs. Uploads are open-loop, and a latency counts from the
+scheduled upload or close, through every refusal, timeout and retry. The exit status is 1 on a
+violation. journal/load-driver.md describes the traffic and the checks.
 
 On separate machines, give each a copy of a new cluster's directory as --cluster, an --output
 directory and the same other arguments. Run --node on each node's machine, and then --site-range
@@ -67,7 +68,13 @@ def add_traffic_arguments(add):
     add("--replay-fraction", type=float, default=0.02, help="duplicates and stale replays")
     add("--dimension", type=int, choices=[256, 512, 1024], default=256)
     add("--cohorts", type=int, default=20, help="rounded up to a multiple of 20")
-    add("--retry-seconds", type=float, default=0, help="a fixed delay instead of the backoff")
+    add(
+        "--client",
+        choices=["documented", "0.3.1", "plain"],
+        default="documented",
+        help="`0.3.1` ignores expected_blend_seconds; `plain` has 3 s timeouts, retries after 1 s, "
+        "and neither hedges nor watches",
+    )
     add("--tls-group", default="X25519", help="the driver's key share")
     add("--blend-timeout", type=float, default=180, help="seconds after the last close")
     add("--seed", type=int, default=0)
@@ -100,7 +107,11 @@ def parse_arguments(words=None):
     )
     add_cluster_arguments(parser)
     add = parser.add_argument
-    add("--front-ends", type=int, help="of each node; by default enough for one node's loss")
+    add(
+        "--front-ends",
+        type=int,
+        help="of each node; for another installation, by default enough for one node's loss",
+    )
     add("--output", type=Path, help="a new directory for records, samples, logs and profiles")
     add(
         "--profile",
@@ -134,7 +145,10 @@ def choose_node_options(arguments):
     surviving_node_count = max(arguments.nodes + arguments.workers - 1, 1)
     connection_count = arguments.sites * arguments.connections_per_site / surviving_node_count
     count = math.ceil(connection_count / limit)
-    if arguments.front_ends or count > _MIN_FRONT_END_COUNT:
+    # Only earlier versions do not start front ends on demand.
+    if arguments.front_ends or (
+        count > _MIN_FRONT_END_COUNT and arguments.node_python != sys.executable
+    ):
         return {"front_end_count": arguments.front_ends or count}
     return {}
 

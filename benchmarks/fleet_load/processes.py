@@ -6,6 +6,7 @@ import enum
 import functools
 import os
 import resource
+import shlex
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
@@ -45,9 +46,9 @@ class DriverOutput:
 
 
 def build_driver(directory):
-    """Compile the driver into `directory`, and return its path."""
+    """Compile the driver into `directory`, and return its path. CXXFLAGS can select BoringSSL."""
     source, program = Path(__file__).parent / "driver/main.cpp", directory / "driver"
-    flags = ["-std=c++20", "-O2", "-Wall", "-Wextra"]
+    flags = ["-std=c++20", "-O2", "-Wall", "-Wextra", *shlex.split(os.environ.get("CXXFLAGS", ""))]
     subprocess.run(["c++", *flags, source, "-o", program, "-lssl", "-lcrypto"], check=True)
     return program
 

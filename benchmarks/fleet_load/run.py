@@ -127,7 +127,7 @@ class SiteRun:
             ),
             "replay_fraction": arguments.replay_fraction if is_fleet else 0,
             "poll_seconds": arguments.poll_seconds,
-            "retry_seconds": arguments.retry_seconds,
+            "client": arguments.client,
             "connections_per_site": arguments.connections_per_site,
             "reconnect_fraction": _RECONNECT_FRACTION,
             "reconnect_rounds": ",".join(str(first_round + key) for key in reconnect_indexes),

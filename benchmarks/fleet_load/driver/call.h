@@ -40,8 +40,9 @@ class Call : public std::enable_shared_from_this<Call> {
         if (node < 0) return;
         counters["hedge sent"] += active_nodes != 0;
         active_nodes |= 1u << node;
-        client.send_request(node, request, REQUEST_TIMEOUT_SECONDS,
-                            std::bind_front(&Call::handle_response, shared_from_this(), node));
+        auto handler = std::bind_front(&Call::handle_response, shared_from_this(), node, get_time());
+        client.send_request(node, request, get_options().timeout_seconds, handler);
+        if (!client.may_hedge) return;
         int next_node = client.choose_node(active_nodes, 0);
         double seconds = std::popcount(active_nodes) > 1         ? 8
                          : client.has_idle_connection(next_node) ? 1
@@ -49,13 +50,16 @@ class Call : public std::enable_shared_from_this<Call> {
         set_timer(seconds, [this] { send_attempt(0); });
     }
 
-    void handle_response(int node, const Response& response) {
+    void handle_response(int node, double start_time, const Response& response) {
         active_nodes &= ~(1u << node);
+        if (response.code == "timeout") client.may_hedge = false;
+        if (is_retryable(response) && !client.may_hedge && active_nodes) return;
         if (is_retryable(response)) {
             NodeMask avoided = get_avoided_nodes(response, node);
             return set_timer(draw_backoff_seconds(response, retry_count++),
                              [=, this] { send_attempt(avoided); });
         }
+        client.may_hedge |= !get_options().is_plain && get_time() < start_time + 8;
         bool is_first = !std::exchange(is_finished, true);
         pending_count -= is_first;
         client.failed_nodes |= active_nodes;

@@ -9,7 +9,7 @@
 using NodeMask = unsigned;
 // processes.py sizes a process by this limit.
 constexpr size_t MAX_CONNECTIONS_PER_SITE = 4;
-constexpr double REQUEST_TIMEOUT_SECONDS = 30;
+constexpr double PLAIN_RETRY_SECONDS = 1;
 
 inline bool is_retryable(const Response& response) {
     return response.status == 0 || response.status == 408 || response.status == 429 ||
@@ -17,7 +17,7 @@ inline bool is_retryable(const Response& response) {
 }
 
 inline double draw_backoff_seconds(const Response& response, int retry_count) {
-    if (get_options().retry_seconds) return get_options().retry_seconds;
+    if (get_options().is_plain) return PLAIN_RETRY_SECONDS;
     double bound = (response.code == "timeout" ? 2 : 0.2) * std::pow(2, retry_count);
     return atof(response.get_header("Retry-After").c_str()) +
            draw_uniform(0, std::min(15.0, bound));
@@ -36,6 +36,10 @@ class Client {
     NodeMask owner_nodes = 0;
     // The nodes that lost a connection or a hedged race, and have not responded since.
     NodeMask failed_nodes = 0;
+    // False from a timeout until a response takes under 8 s.
+    bool may_hedge = !get_options().is_plain;
+    // From the latest open round. It stays 0 for a client of version 0.3.1.
+    double expected_blend_seconds = 0;
 
     Client(uint32_t site_index, std::string site_id, std::string token)
         : site_index(site_index),
@@ -49,6 +53,10 @@ class Client {
     int get_owner() const { return nodes[0]; }
     bool has_idle_connection(int node) const { return find_idle_connection(node) != nullptr; }
     bool may_open_optional_connection() const { return get_time() > last_shed_time + 60; }
+    bool may_connect_for_watch() const {
+        return may_open_optional_connection() &&
+               (expected_blend_seconds <= 1 || get_time() > last_failure_time + 30);
+    }
 
     // Returns a node outside `excluded`, or -1. In order of priority, it is outside `avoided`, has
     // not failed, has an idle connection (if `prefers_connected`), and is the owner or the standby.
@@ -101,7 +109,7 @@ class Client {
         for (int node : nodes)
             if (missing >> node & 1 && may_open_optional_connection())
                 send_request(node, build_request("GET", "/v1/rounds/current"),
-                             REQUEST_TIMEOUT_SECONDS, [](const Response&) {});
+                             get_options().timeout_seconds, [](const Response&) {});
     }
 
     void drop_connections() {
@@ -119,6 +127,7 @@ class Client {
     std::vector<std::shared_ptr<Connection>> connections;
     // When a node last closed a connection before its handshake.
     double last_shed_time = 0;
+    double last_failure_time = 0;
 
     Connection* find_idle_connection(int node) const {
         for (auto& connection : connections)
@@ -148,7 +157,10 @@ class Client {
         }
         if (response.code == "closed_before_handshake") last_shed_time = get_time();
         if (response.status) failed_nodes &= ~(1u << node);
-        else if (response.code != "dropped_by_driver") failed_nodes |= 1u << node;
+        else if (response.code != "dropped_by_driver") {
+            failed_nodes |= 1u << node;
+            last_failure_time = get_time();
+        }
 
         std::string owners = response.get_header("Protoblend-Owners");
         if (owners.empty()) return;

@@ -5,9 +5,11 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <strings.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <utility>
 
 #include "options.h"
@@ -16,14 +18,14 @@
 constexpr double HANDSHAKE_TIMEOUT_SECONDS = 10;
 inline SSL_CTX* tls_context;
 
-// The client's only key share is of `group`. The nodes keep their host's TLS settings.
+// The client offers only `group`. The nodes keep their host's TLS settings.
 inline void create_tls_context(const std::string& ca_path, const std::string& group) {
     tls_context = SSL_CTX_new(TLS_client_method());
     SSL_CTX_set_verify(tls_context, SSL_VERIFY_PEER, nullptr);
     SSL_CTX_set_mode(tls_context, SSL_MODE_RELEASE_BUFFERS);
     SSL_CTX_set_read_ahead(tls_context, 1);
     if (!SSL_CTX_load_verify_locations(tls_context, ca_path.c_str(), nullptr) ||
-        !SSL_CTX_set1_groups_list(tls_context, group.c_str()))
+        !SSL_CTX_set1_curves_list(tls_context, group.c_str()))
         throw std::runtime_error("OpenSSL refuses ca_path " + ca_path + " or tls_group " + group);
 }
 
@@ -69,7 +71,8 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
             (connect(descriptor, (sockaddr*)&target, sizeof target) && errno != EINPROGRESS))
             throw std::system_error(errno, std::generic_category(), "opening a connection");
         loop.register_handler(descriptor, weak_from_this());
-        loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, [weak = weak_from_this()] {
+        double seconds = std::min(HANDSHAKE_TIMEOUT_SECONDS, get_options().timeout_seconds);
+        loop.call_later(seconds, [weak = weak_from_this()] {
             if (auto self = weak.lock(); self && !self->is_established)
                 self->close_socket("timeout");
         });
@@ -126,7 +129,8 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
     void start_tls(uint32_t events) {
         if (events & EPOLLERR) return close_socket("connection_refused");
         tls = SSL_new(tls_context);
-        SSL_set1_host(tls, get_options().node_hosts[node].c_str());
+        const char* host = get_options().node_hosts[node].c_str();
+        if (!X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls), host)) SSL_set1_host(tls, host);
         SSL_set_fd(tls, descriptor);
     }
 
@@ -139,8 +143,7 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
                       .site_index = site_index,
                       .node = uint32_t(node),
                       .due_time = open_time});
-        counters[std::string("handshake ") +
-                 SSL_group_to_name(tls, SSL_get_negotiated_group(tls))]++;
+        counters["handshake " + get_text("tls_group")]++;
     }
 
     void write_request() {

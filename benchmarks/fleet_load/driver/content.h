@@ -2,18 +2,18 @@
 #pragma once
 
 #include <fcntl.h>
-#include <openssl/evp.h>
+#include <openssl/sha.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <cstring>
 
 #include "recorder.h"
 
 inline Digest compute_digest(std::string_view bytes) {
-    static EVP_MD* algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
     Digest digest;
-    EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, algorithm, nullptr);
+    SHA256((const unsigned char*)bytes.data(), bytes.size(), digest.data());
     return digest;
 }
 
@@ -21,7 +21,8 @@ inline Digest compute_digest(std::string_view bytes) {
 inline Digest parse_digest(std::string_view text) {
     Digest digest{};
     if (text.size() == 2 * digest.size())
-        OPENSSL_hexstr2buf_ex(digest.data(), digest.size(), nullptr, std::string(text).c_str(), 0);
+        for (size_t index = 0; index < digest.size(); index++)
+            std::from_chars(&text[2 * index], &text[2 * index] + 2, digest[index], 16);
     return digest;
 }
 

@@ -44,8 +44,11 @@ struct Options {
     double replay_fraction = get_number("replay_fraction");
     // The `wait` of a long poll while the close is further away than this.
     double poll_seconds = get_number("poll_seconds");
-    // If positive, each retry follows after this delay, without backoff and `Retry-After`.
-    double retry_seconds = get_number("retry_seconds");
+    // A plain client retries after a fixed delay, and neither hedges nor watches.
+    bool is_plain = get_text("client") == "plain";
+    bool uses_expected_blend_seconds = get_text("client") == "documented";
+    // Of a request that is not a long poll, with its handshake.
+    double timeout_seconds = is_plain ? 3 : 30;
     // 1: a site stays connected to its owner. 2: to its standby too.
     int connections_per_site = get_number("connections_per_site");
     // This fraction of the sites loses its connections at the closes of `reconnect_rounds`.

@@ -68,10 +68,13 @@ class Receiver {
                            "&wait=" + std::to_string(wait_seconds);
         client.send_request(node, client.build_request("GET", path), wait_seconds + 45,
                             std::bind_front(&Receiver::handle_poll, this, node, held_round));
+        if (get_options().is_plain) return;
         double deadline = get_time() + until_close + 45;
+        double expected_seconds = std::min(client.expected_blend_seconds, 10.0);
+        double expected_time = close_time + expected_seconds * draw_uniform(1, 1.25);
         if (!spans_close) set_timer(wait_seconds + draw_uniform(2, 8), [this] { send_poll(0); });
         else
-            set_timer(until_close + draw_uniform(1, 2.5),
+            set_timer(std::max(until_close + draw_uniform(1, 2.5), expected_time - get_time()),
                       [=, this] { send_watch(node, deadline, 0); });
     }
 
@@ -84,7 +87,7 @@ class Receiver {
         };
         int node = client.choose_node(polled_nodes, 0);
         if (node < 0 ||
-            !(client.has_idle_connection(node) || client.may_open_optional_connection()))
+            !(client.has_idle_connection(node) || client.may_connect_for_watch()))
             return repeat_watch(1, failure_count);
         std::string path = "/v1/rounds/current?watch=" + get_options().node_urls[polled_node] +
                            "&wait=" + std::to_string(wait_seconds);

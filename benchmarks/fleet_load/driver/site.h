@@ -24,6 +24,8 @@ class Site {
                 client.report_violation("invalid_round",
                                         "status " + std::to_string(response.status));
             else close_times.emplace(open_round, fields["closes_at"].number);
+            if (get_options().uses_expected_blend_seconds)
+                client.expected_blend_seconds = fields["expected_blend_seconds"].number;
             if (!is_first) return;
             if (open_round >= round) on_open();
             else loop.call_later(draw_uniform(1, 2), [=, this] { wait_for_round(round, on_open); });
