@@ -4,6 +4,7 @@ The tests share the cluster and run in order: later ones close rounds and stop n
 """
 
 import contextlib
+import http.client
 import itertools
 import re
 import shutil
@@ -89,6 +90,16 @@ def local(start_module_cluster, injectors):
     return cluster
 
 
+@contextlib.contextmanager
+def start_poll(client, node):
+    """Yield a connection on which the request has been sent."""
+    connection = http.client.HTTPSConnection(node.host, node.port, context=client.context)
+    with contextlib.closing(connection):
+        headers = {"Authorization": f"Bearer {client.tokens['bus-0']}"}
+        connection.request("GET", "/v1/sites/bus-0/blend?wait=120", headers=headers)
+        yield connection
+
+
 @pytest.fixture(scope="module")
 def api(local):
     """Round 1 is closed, and each node has served one waiting site and one conflict."""
@@ -100,15 +111,17 @@ def api(local):
     client.change_sites(["stuck"], "exclude")
     for site_id, body in fleet.items():
         assert client.put_upload(site_id, 1, 0, body).status == 201
-    with ThreadPoolExecutor(3) as executor:
-        polls = []
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(3) as executor:
+        polls = [stack.enter_context(start_poll(client, node)) for node in client.cluster.nodes]
         for url in client.cluster.urls:
             assert client.put_upload("bus-0", 1, 0, fleet["bus-1"], url=url).status == 409
-            polls.append(executor.submit(client.get_blend, "bus-0", "wait=60", url=url))
-        with pytest.raises(TimeoutError):
-            polls[-1].result(2)
+        # A node checks its polls in order, so after this answer it holds the earlier one.
+        later_polls = executor.map(
+            lambda url: client.get_blend("bus-1", "wait=2", url=url), client.cluster.urls
+        )
+        assert [poll.status for poll in later_polls] == [204] * 3
         client.close_round()
-        assert [poll.result().status for poll in polls] == [200] * 3
+        assert [poll.getresponse().status for poll in polls] == [200] * 3
     return client
 
 

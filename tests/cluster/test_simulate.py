@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from protoblend.admin.provisioning.ports import allocate_ports, get_cursor_path
 from tests.support.cluster import run_cli, run_cli_json, wait_until
 
 
@@ -53,6 +54,9 @@ async def test_a_run_gives_a_report_of_the_gain_by_labels(start_cluster):
 
 
 def start_demo(tmp_path, **environment):
+    # With a port cursor of its own, the demo could take the ports of another test's stopped node.
+    allocate_ports(1)
+    (tmp_path / get_cursor_path().name).hardlink_to(get_cursor_path())
     return subprocess.Popen(
         [sys.executable, "-m", "protoblend.cli", "demo", "--sites", "12", "--rounds", "2"],
         env=os.environ | {"TMPDIR": str(tmp_path), **environment},

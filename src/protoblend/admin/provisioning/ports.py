@@ -15,6 +15,10 @@ LOOPBACK_HOST = "127.0.0.1"
 PORT_RANGE = range(12_000, 32_000)
 
 
+def get_cursor_path() -> Path:
+    return Path(tempfile.gettempdir(), f"protoblend-port-cursor-{os.getuid()}")
+
+
 def allocate_ports(port_count: int) -> int:
     """Return the first of `port_count` consecutive free loopback ports.
 
@@ -22,8 +26,8 @@ def allocate_ports(port_count: int) -> int:
     So all of a user's processes advance one cursor under a file lock, and a port is offered
     again only after the whole range has been.
     """
-    path = Path(tempfile.gettempdir(), f"protoblend-port-cursor-{os.getuid()}")
-    with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as file:
+    flags = os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW
+    with open(os.open(get_cursor_path(), flags, 0o600), "r+b") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         cursor = int.from_bytes(file.read(2)) or random.SystemRandom().choice(PORT_RANGE)
         for _ in range(len(PORT_RANGE) // port_count):

@@ -212,18 +212,22 @@ def test_no_labelled_class_is_taken_for_outliers(labels):
 
 
 @pytest.mark.parametrize("class_count", [2, 4, 10])
-def test_blend_of_an_identical_room_helps_and_a_copy_of_the_samples_costs_little(class_count):
+@pytest.mark.parametrize(("dimension", "sample_count"), [(64, 12), (256, 30)])
+def test_blend_of_an_identical_room_helps_and_a_copy_of_the_samples_costs_little(
+    class_count, dimension, sample_count
+):
     classes, errors = np.arange(class_count), []
     for rng in map(np.random.default_rng, range(16)):
-        means = np.outer(classes, rng.normal(0, 0.25, 64))
-        labels, counts = classes.repeat(12), classes.repeat(200)
-        model = SiteModel(create_encoder(64), noise_secret=b"test")
+        means = np.outer(classes, rng.normal(0, 2 / dimension**0.5, dimension))
+        labels, counts = classes.repeat(sample_count), classes.repeat(200)
+        model = SiteModel(create_encoder(dimension), noise_secret=b"test")
         model.add_samples(rng.normal(means[labels]), labels)
         rows, copied_means = rng.normal(means[counts]), model.build_upload().get_prototypes()
         models = [model, copy.copy(model), copy.copy(model)]
         models[1].apply_blend(create_blend(model.encoder, means, classes))
-        models[2].apply_blend(create_blend(model.encoder, copied_means, classes, support=12.0))
+        models[2].apply_blend(create_blend(model.encoder, copied_means, classes, 1, sample_count))
         errors.append([np.abs(item.predict(rows) - counts).mean() for item in models])
     alone_error, identical_error, copy_error = np.mean(errors, axis=0)
-    assert identical_error < alone_error
-    assert copy_error < 1.05 * alone_error
+    assert identical_error < 0.99 * min(alone_error, copy_error)
+    assert copy_error < 1.03 * alone_error
+    assert all(row[2] < 1.1 * row[0] for row in errors)
