@@ -20,6 +20,8 @@ import msgspec
 
 from protoblend.control.archive import checkpointer
 from protoblend.protocol.rounds import RoundSettings
+from protoblend.runtime.tasks import iterate_batches
+from protoblend.serving.ipc.payload_buffer import SLOT_COUNT
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 from tests.support.scripted import ScriptedCluster
 from tests.support.scripted_ingest import ScriptedIngest, create_content, enroll_sites
@@ -75,11 +77,12 @@ async def measure_level(directory, feature_level, fleet, round_count, measured_c
             indexes = generator.sample(range(site_count), present_count)
             # The checkpoint finds half of the sites in the open round.
             for start, finish_half in enumerate([cluster.maintain_disks, cluster.close_round]):
-                replies = [
-                    ingest.put_upload(fleet.site_ids[index], fleet.get_content(index, revision))
-                    for index in indexes[start::2]
-                ]
-                assert all(reply.is_new for reply in await asyncio.gather(*replies))
+                async for group in iterate_batches(indexes[start::2], SLOT_COUNT):
+                    replies = [
+                        ingest.put_upload(fleet.site_ids[index], fleet.get_content(index, revision))
+                        for index in group
+                    ]
+                    assert all(reply.is_new for reply in await asyncio.gather(*replies))
                 await finish_half()
         received = received | collections.Counter(
             log=sum(map(len, cluster.log.entries[first_entry:]))

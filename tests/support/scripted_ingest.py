@@ -3,6 +3,8 @@
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
+
 from protoblend.control.state.commands import IssueTokens, TokenRecord
 from protoblend.ingest.batcher import UploadBatcher
 from protoblend.ingest.uploads import Ingest
@@ -12,10 +14,14 @@ from protoblend.protocol.uploads import compute_digest, encode_canonical
 from protoblend.serving.access.authentication import SiteCredential
 from protoblend.serving.calls import SiteCall
 from protoblend.serving.ipc import messages
+from protoblend.serving.ipc.payload_buffer import PayloadBuffer
 from protoblend.serving.metrics import Metrics
+
+PAYLOADS = PayloadBuffer()
 
 
 def create_content(upload):
+    """Its `payload` is the canonical form, which `put_upload` replaces with a handle."""
     payload, space_key = encode_canonical(upload), f"{upload.space}/{upload.dimension}"
     return messages.UploadContent(
         compute_digest(payload), space_key, payload, compute_sketch(upload)
@@ -42,8 +48,12 @@ class ScriptedIngest:
 
     def put_upload(self, site_id, content, sequence=1, round_number=None):
         """Return the future reply to an upload, by default to the open round."""
+        handle = PAYLOADS.add_payload(content.payload)
+        content = msgspec.structs.replace(content, payload=handle)
         query = messages.PutUpload(round_number or self._follower.state.round, sequence, content)
-        return _send_call(self._ingest.put_upload, site_id, query)
+        reply = _send_call(self._ingest.put_upload, site_id, query)
+        reply.add_done_callback(lambda _: PAYLOADS.release_payload(handle))
+        return reply
 
     def put_delta(self, site_id, base, upload_digest):
         query = messages.PutDigest(self._follower.state.round, 1, base, upload_digest)

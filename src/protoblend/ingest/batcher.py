@@ -12,20 +12,27 @@ import msgspec
 
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.commands import (
+    FEATURE_LEVEL_0_4_0,
     CommitReceipts,
     NewReceipt,
     UnchangedReceipt,
 )
 from protoblend.control.state.receipts import UploadOutcome
-from protoblend.protocol.errors import ProblemError
+from protoblend.ingest.storage.client import StorageClient
+from protoblend.ingest.storage.messages import WriteResult, WriteUploads
+from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
+from protoblend.replication.voters import Membership
 from protoblend.runtime.tasks import log_failure, spawn_task
 from protoblend.serving.calls import SiteCall
+from protoblend.serving.ipc.payload_buffer import PayloadHandle, PayloadReader
 from protoblend.storage.uploads import PayloadReference, get_upload_segment
 
 _MAX_BATCH_UPLOAD_COUNT = 256
 # This many uploads cost far more than their batch, so pacing would only delay them.
 _MAX_PACED_UPLOAD_COUNT = 48
+# A large fleet sends more than that in one interval without any burst, so its limit is higher.
+_SITES_PER_PACED_UPLOAD = 1600
 _MAX_BATCHES_IN_FLIGHT = 8
 # With this many batches in flight, the next one waits longer, and grows meanwhile. It does not
 # wait for their end, which takes several round trips on a slow link.
@@ -42,7 +49,7 @@ class PendingUpload(msgspec.Struct):
     round: int
     receipt: NewReceipt | UnchangedReceipt
     # The payload to write with a `NewReceipt`.
-    payload: bytes
+    payload: PayloadHandle | None
     # The payload to confirm with an `UnchangedReceipt`. With a `NewReceipt`, an earlier copy of
     # `payload`, which is restored if every disk lacks it.
     reference: PayloadReference | None
@@ -60,18 +67,23 @@ class UploadBatcher:
         follower: LogFollower,
         replicator: Replicator,
         count_other_nodes: Callable[[], int],
+        storage: StorageClient | None = None,
     ) -> None:
+        """Without `storage`, payloads are written through `replicator`, as at feature level 4."""
+        self._storage = storage
+        self._payloads = PayloadReader()
         self._follower = follower
         self._replicator = replicator
         self._count_other_nodes = count_other_nodes
         self._queue: collections.deque[PendingUpload] = collections.deque()
         self._in_flight_count = 0
         self._start_time = float("-inf")
+        self._max_paced_count = _MAX_PACED_UPLOAD_COUNT
         self._timer: asyncio.Handle | None = None
 
     def add_upload(self, upload: PendingUpload) -> None:
         self._queue.append(upload)
-        is_at_limit = len(self._queue) in (_MAX_PACED_UPLOAD_COUNT, _MAX_BATCH_UPLOAD_COUNT)
+        is_at_limit = len(self._queue) in (self._max_paced_count, _MAX_BATCH_UPLOAD_COUNT)
         if self._timer is None or is_at_limit:
             # Uploads that arrive in this iteration of the loop join the batch.
             self._schedule_batches(0)
@@ -109,7 +121,7 @@ class UploadBatcher:
             spacing_seconds = max(spacing_seconds, _MIN_SPACING_SECONDS)
         if self._in_flight_count >= _BUSY_BATCH_COUNT:
             spacing_seconds = max(spacing_seconds, _BUSY_SPACING_SECONDS)
-        if len(self._queue) < _MAX_PACED_UPLOAD_COUNT:
+        if len(self._queue) < self._max_paced_count:
             spacing_seconds = max(spacing_seconds, self._follower.batch_interval_seconds)
         return self._start_time + spacing_seconds
 
@@ -140,31 +152,48 @@ class UploadBatcher:
     async def _commit_batch(
         self, batch: list[PendingUpload]
     ) -> list[tuple[PendingUpload, UploadOutcome]]:
-        round_number = batch[0].round
-        key = get_upload_segment(round_number)
+        round_number, site_count = batch[0].round, len(self._follower.state.sites)
+        self._max_paced_count = max(_MAX_PACED_UPLOAD_COUNT, site_count // _SITES_PER_PACED_UPLOAD)
         # In the order of the command's outcomes.
         batch = sorted(batch, key=lambda upload: isinstance(upload.receipt, UnchangedReceipt))
-        records = _collect_records(batch)
-        references = [upload.reference for upload in batch if upload.reference]
         while round_number == self._follower.state.round:
             self._follower.require_quorum()
             membership = self._follower.state.membership
-            unconfirmed = await self._replicator.write(key, records, membership, references)
-            stored, refused = [], []
+            result = await self._write_uploads(batch, membership)
+            unconfirmed, stored, refused = result.unconfirmed, [], []
             for upload in batch:
-                if upload.reference in unconfirmed and isinstance(upload.receipt, UnchangedReceipt):
+                if isinstance(upload.receipt, NewReceipt):
+                    if upload.receipt.digest in result.stored_digests:
+                        stored.append(upload)
+                    else:
+                        upload.call.fail(UnavailableError("the payload was released; resend it"))
+                elif upload.reference in unconfirmed:
                     refused.append((upload, UploadOutcome.PAYLOAD_REQUIRED))
                 else:
                     stored.append(upload)
             if not stored:
                 return refused
             if lost := {reference for reference, disk_ids in unconfirmed.items() if not disk_ids}:
-                spawn_task(self._restore_payloads(stored, lost))
+                self._restore_payloads(stored, lost)
             command = self._build_command(stored, membership.epoch)
             # Otherwise the membership changed, and the copies may be on a disk that is gone.
             if isinstance(outcomes := await self._follower.submit(command), list):
                 return [*zip(stored, outcomes, strict=True), *refused]
         return [(upload, UploadOutcome.ROUND_CLOSED) for upload in batch]
+
+    async def _write_uploads(
+        self, batch: list[PendingUpload], membership: Membership
+    ) -> WriteResult:
+        key, handles = get_upload_segment(batch[0].round), _list_handles(batch)
+        references = [upload.reference for upload in batch if upload.reference]
+        if self._storage and self._follower.state.feature_level >= FEATURE_LEVEL_0_4_0:
+            live_names = self._replicator.list_live_names()
+            request = WriteUploads(key, handles, references, membership, live_names)
+            return await self._storage.write_uploads(request)
+        # A node of 0.3.1 has no storage process, and takes uploads as it takes manifests.
+        records = self._payloads.read_payloads(handles)
+        unconfirmed = await self._replicator.write(key, records, membership, references)
+        return WriteResult(set(records), unconfirmed)
 
     def _build_command(self, batch: list[PendingUpload], epoch: int) -> CommitReceipts:
         receipts = [upload.receipt for upload in batch]
@@ -172,25 +201,28 @@ class UploadBatcher:
         unchanged = [receipt for receipt in receipts if isinstance(receipt, UnchangedReceipt)]
         return CommitReceipts(round=batch[0].round, epoch=epoch, new=new, unchanged=unchanged)
 
-    async def _restore_payloads(
-        self, batch: list[PendingUpload], lost: set[PayloadReference]
-    ) -> None:
+    def _restore_payloads(self, batch: list[PendingUpload], lost: set[PayloadReference]) -> None:
         """Write lost payloads to their old segments too, which repairs the rounds in between."""
+
+        async def write_records(payload_round: int, records: dict[bytes, bytes]) -> None:
+            key, membership = get_upload_segment(payload_round), self._follower.state.membership
+            try:
+                await self._replicator.write(key, records, membership)
+            except ProblemError as error:
+                log_failure(f"lost uploads of round {payload_round} were not restored", error)
+
         uploads_by_round = collections.defaultdict(list)
         for upload in batch:
             if upload.reference and upload.reference in lost and upload.reference[0] < upload.round:
                 uploads_by_round[upload.reference[0]].append(upload)
         for payload_round, uploads in uploads_by_round.items():
-            key, membership = get_upload_segment(payload_round), self._follower.state.membership
-            try:
-                await self._replicator.write(key, _collect_records(uploads), membership)
-            except ProblemError as error:
-                log_failure(f"lost uploads of round {payload_round} were not restored", error)
+            records = self._payloads.read_payloads(_list_handles(uploads))
+            spawn_task(write_records(payload_round, records))
 
 
-def _collect_records(batch: list[PendingUpload]) -> dict[bytes, bytes]:
-    return {
-        upload.receipt.digest: upload.payload
+def _list_handles(batch: list[PendingUpload]) -> list[tuple[bytes, PayloadHandle]]:
+    return [
+        (upload.receipt.digest, upload.payload)
         for upload in batch
-        if isinstance(upload.receipt, NewReceipt)
-    }
+        if isinstance(upload.receipt, NewReceipt) and upload.payload
+    ]

@@ -11,6 +11,7 @@ from protoblend.protocol.rounds import PayloadKey
 from protoblend.replication.replicator import MAX_RECORDS_PER_READ
 from protoblend.runtime.tasks import log_failure, spawn_task
 from protoblend.serving.calls import SiteCall
+from protoblend.serving.ipc.payload_buffer import PayloadHandle, PayloadReader
 from protoblend.storage.segments import SegmentKey
 from protoblend.storage.uploads import get_upload_segment
 
@@ -20,7 +21,7 @@ _READ_TIMEOUT_SECONDS = 1.0
 
 class _Resend(NamedTuple):
     digest: bytes
-    payload: bytes
+    payload: PayloadHandle
     call: SiteCall
     step: Callable[[], None]
 
@@ -28,11 +29,12 @@ class _Resend(NamedTuple):
 class PayloadRestorer:
     def __init__(self, reader: RecordReader) -> None:
         self._reader = reader
+        self._payloads = PayloadReader()
         # The batch of each segment that has yet to start.
         self._batches: dict[SegmentKey, list[_Resend]] = {}
 
     def restore_payload(
-        self, key: PayloadKey, payload: bytes, call: SiteCall, step: Callable[[], None]
+        self, key: PayloadKey, payload: PayloadHandle, call: SiteCall, step: Callable[[], None]
     ) -> None:
         """Run `step` once the payload is readable. `call` fails if it cannot be stored again."""
         segment = get_upload_segment(key[0])
@@ -44,14 +46,15 @@ class PayloadRestorer:
 
     async def _run_batch(self, segment: SegmentKey, batch: list[_Resend]) -> None:
         self._batches.pop(segment, None)
-        payloads = {resend.digest: resend.payload for resend in batch}
+        digests = {resend.digest for resend in batch}
         missing: set[bytes] = set()
         try:
             with contextlib.suppress(ProblemError, TimeoutError):
                 async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
-                    missing = await self._reader.find_missing(segment, payloads)
+                    missing = await self._reader.find_missing(segment, digests)
             if missing:
-                await self._reader.restore_records(segment, {d: payloads[d] for d in missing})
+                handles = ((digest, handle) for digest, handle, *_ in batch if digest in missing)
+                await self._reader.restore_records(segment, self._payloads.read_payloads(handles))
         except Exception as error:
             log_failure(f"resent uploads of round {segment.number} were not restored", error)
             for resend in batch:

@@ -17,6 +17,7 @@ from protoblend.protocol.uploads import (
 from protoblend.serving.http import inputs
 from protoblend.serving.http.connection import Request
 from protoblend.serving.ipc import messages
+from protoblend.serving.ipc.payload_buffer import PayloadHandle
 
 _BASE_UPLOAD_HEADER = BASE_UPLOAD_HEADER.lower().encode()
 _UPLOAD_DIGEST_HEADER = UPLOAD_DIGEST_HEADER.lower().encode()
@@ -75,7 +76,7 @@ def decode_request(
 
 
 def create_content(
-    upload: Upload, payload: bytes, digest: bytes, algorithm_version: int | None
+    upload: Upload, payload: PayloadHandle, digest: bytes, algorithm_version: int | None
 ) -> messages.UploadContent:
     space_key = f"{upload.space}/{upload.dimension}"
     if algorithm_version is None:

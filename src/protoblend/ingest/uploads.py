@@ -147,7 +147,7 @@ class Ingest:
             and UploadOutcome.CREATED
             is state.classify_upload(call.site_id, query.sequence, latest.digest, latest.space_key)
         ):
-            content = messages.UploadContent(latest.digest, latest.space_key, b"")
+            content = messages.UploadContent(latest.digest, latest.space_key, None)
             upload = messages.PutUpload(query.round, query.sequence, content)
             self._queue_unchanged(call, upload, latest, request_content)
         else:
@@ -215,7 +215,7 @@ class Ingest:
         )
         reference = create_reference(latest.payload_round, latest.digest)
         self._batcher.add_upload(
-            PendingUpload(query.round, receipt, b"", reference, call, handle_outcome)
+            PendingUpload(query.round, receipt, None, reference, call, handle_outcome)
         )
 
     def _read_log(self, call: SiteCall, step: Callable[[], None]) -> None:
@@ -309,7 +309,7 @@ class Ingest:
 
         def restore_payload(receipts: RoundReceipts | Manifest) -> None:
             key = receipts.get_payload_key(call.site_id, query.sequence)
-            if key is None or key[1] != query.content.digest:
+            if key is None or key[1] != query.content.digest or query.content.payload is None:
                 answer()
             else:
                 self._restorer.restore_payload(key, query.content.payload, call, answer)

@@ -31,8 +31,6 @@ _SELECTIVE_BACKOFF_SECONDS = 1.0
 
 # The references that no quorum has confirmed, each with the disks that have.
 Unconfirmed = dict[PayloadReference, set[str]]
-# The signature of `QuorumWriter.write`.
-WriteToQuorum = Callable[[StoreRequest, Membership, list[str]], Awaitable[Unconfirmed]]
 
 
 class QuorumWriter:

@@ -18,7 +18,7 @@ from protoblend.replication.disk import (
     StoreResponse,
 )
 from protoblend.replication.node_client import NodeClient
-from protoblend.replication.quorum import WRITE_TIMEOUT_SECONDS, QuorumWriter, WriteToQuorum
+from protoblend.replication.quorum import WRITE_TIMEOUT_SECONDS, QuorumWriter
 from protoblend.replication.replica import Replica
 from protoblend.replication.source_load import SourceLoad
 from protoblend.replication.voters import Membership
@@ -67,15 +67,11 @@ class Replicator:
         replica: Replica,
         client: NodeClient,
         list_live_nodes: Callable[[], list[NodeAddress]],
-        choose_upload_writer: Callable[[], WriteToQuorum] | None = None,
     ) -> None:
-        """Without `choose_upload_writer`, uploads are written as manifests are."""
         self.replica = replica
         self._client = client
         self._list_live_nodes = list_live_nodes
-        writer = QuorumWriter(replica.node_name, replica.store_records, self._send_records)
-        self.write_over_http: WriteToQuorum = writer.write
-        self._choose_upload_writer = choose_upload_writer or (lambda: writer.write)
+        self._writer = QuorumWriter(replica.node_name, replica.store_records, self._send_records)
         self._source_loads = collections.defaultdict[str, SourceLoad](SourceLoad)
 
     async def write(
@@ -90,9 +86,10 @@ class Replicator:
         Return those of `references` that no quorum has confirmed, each with the disks that have.
         """
         request = StoreRequest(key, records, list(references))
-        live_names = [node.name for node in self._list_live_nodes()]
-        write = self._choose_upload_writer() if key.kind == "uploads" else self.write_over_http
-        return await write(request, membership, live_names)
+        return await self._writer.write(request, membership, self.list_live_names())
+
+    def list_live_names(self) -> list[str]:
+        return [node.name for node in self._list_live_nodes()]
 
     async def write_payload(
         self, key: SegmentKey, chunks: Iterable[bytes], membership: Membership

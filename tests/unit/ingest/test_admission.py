@@ -1,6 +1,7 @@
 """Admission control against a simulated server, on a simulated clock."""
 
 import collections
+import math
 
 import pytest
 
@@ -26,7 +27,7 @@ class Server:
             self.now += STEP_SECONDS
             for _ in range(round(rate * STEP_SECONDS)):
                 try:
-                    self.admission.admit_upload()
+                    self.admission.admit_upload("site", 0.0, math.inf)
                 except ProblemError as error:
                     refusal_count += error.code is ErrorCode.OVERLOADED
                 else:
@@ -36,7 +37,7 @@ class Server:
                 if self.queue and self.now - self.queue[0] >= self.latency_seconds:
                     latencies.append(self.now - self.queue.popleft())
                     self.admission.end_upload()
-                    self.admission.record_commit(latencies[-1])
+                    self.admission.record_commit(f"site-{len(latencies)}", latencies[-1])
         return refusal_count, latencies
 
 

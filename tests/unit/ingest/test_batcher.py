@@ -16,6 +16,7 @@ from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.voters import Membership
 from protoblend.serving.calls import SiteCall
+from protoblend.serving.ipc.payload_buffer import PayloadBuffer
 
 
 class Script:
@@ -28,6 +29,7 @@ class Script:
         # (payloads, future) and (command, future)
         self.writes, self.appends = asyncio.Queue(), asyncio.Queue()
         self.batch_interval_seconds = 0.0
+        self.payloads, self.handles = PayloadBuffer(), {}
         self._batcher = batcher.UploadBatcher(self, self, lambda: 0)
 
     def add_upload(self, payload, site_id=None, round_number=1):
@@ -37,11 +39,12 @@ class Script:
         call = SiteCall(SimpleNamespace(send_reply=record_failure), 0, site_id or payload.decode())
         self.state.sites[call.site_id] = SiteRecord(1)
         receipt = NewReceipt(call.site_id, 1, 1, compute_digest(payload), "space/1", 0)
+        self.handles[payload] = self.payloads.add_payload(payload)
         self._batcher.add_upload(
             batcher.PendingUpload(
                 round_number,
                 receipt,
-                payload,
+                self.handles[payload],
                 None,
                 call,
                 lambda outcome: self.results.update({payload: outcome}),
@@ -175,13 +178,28 @@ async def test_a_revocation_is_committed_before_the_batch(script):
     assert script.results == {b"a": UploadOutcome.TOKEN_REVOKED, b"b": UploadOutcome.CREATED}
 
 
-async def test_pacing_delays_only_a_small_batch(script):
+async def test_a_payload_whose_slot_was_reused_gets_no_receipt(script):
+    """Its call is still pending, because the front end's cancellation is on its way."""
+    script.add_upload(b"a")
+    script.payloads.release_payload(script.handles[b"a"])
+    script.add_upload(b"b")
+    assert await script.finish_write() == [b"b"]
+    await script.finish_append()
+    assert script.results == {b"a": ErrorCode.UNAVAILABLE, b"b": UploadOutcome.CREATED}
+    assert set(script.state.open_round.site_ids) == {"b"}
+
+
+@pytest.mark.parametrize(("site_count", "expected"), [(0, 48), (99, 100)])
+async def test_pacing_delays_only_a_small_batch(script, monkeypatch, site_count, expected):
+    monkeypatch.setattr(batcher, "_SITES_PER_PACED_UPLOAD", 1)
+    for index in range(site_count):
+        script.state.sites[f"idle-{index}"] = SiteRecord(1)
     script.batch_interval_seconds = 3600
     script.add_upload(b"first")
     await script.finish_write()
     await script.finish_append()
-    for index in range(batcher._MAX_PACED_UPLOAD_COUNT):
+    for index in range(expected):
         assert script.writes.empty()
         script.add_upload(b"site-%d" % index)
         await run_ready_tasks()
-    assert len(await script.finish_write()) == batcher._MAX_PACED_UPLOAD_COUNT
+    assert len(await script.finish_write()) == expected

@@ -11,9 +11,7 @@ from protoblend.config.node import NodeBundle
 from protoblend.ingest.storage import messages
 from protoblend.ingest.storage.links import divert_link
 from protoblend.protocol.errors import UnavailableError
-from protoblend.replication.disk import SegmentDisk, StoreRequest
-from protoblend.replication.quorum import Unconfirmed
-from protoblend.replication.voters import Membership
+from protoblend.replication.disk import SegmentDisk
 from protoblend.runtime.tasks import Signal, spawn_task
 from protoblend.serving.ipc.rpc import RpcChannel
 from protoblend.serving.ipc.supervisor import PING_INTERVAL_SECONDS, ChildProcess, start_child
@@ -67,11 +65,8 @@ class StorageClient:
                 self._channel = self._process = None
                 channel.close()
 
-    async def write_uploads(
-        self, request: StoreRequest, membership: Membership, live_names: list[str]
-    ) -> Unconfirmed:
-        message = messages.WriteUploads(request, membership, live_names)
-        return await (await self._get_channel()).call(message, Unconfirmed)
+    async def write_uploads(self, request: messages.WriteUploads) -> messages.WriteResult:
+        return await (await self._get_channel()).call(request, messages.WriteResult)
 
     async def call(
         self,

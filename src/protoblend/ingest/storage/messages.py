@@ -2,8 +2,11 @@
 
 import msgspec
 
-from protoblend.replication.disk import StoreRequest
+from protoblend.replication.quorum import Unconfirmed
 from protoblend.replication.voters import Membership
+from protoblend.serving.ipc.payload_buffer import PayloadHandle
+from protoblend.storage.segments import SegmentKey
+from protoblend.storage.uploads import PayloadReference
 
 
 class _Request(msgspec.Struct, array_like=True, tag=True, gc=False):
@@ -22,11 +25,20 @@ class ReloadKeys(_Request):
 
 
 class WriteUploads(_Request):
-    """The arguments of `QuorumWriter.write`. Answered by its result."""
+    """Like `QuorumWriter.write`, with the front ends' payloads. Answered by `WriteResult`."""
 
-    request: StoreRequest
+    key: SegmentKey
+    # Each with its digest.
+    handles: list[tuple[bytes, PayloadHandle]]
+    references: list[PayloadReference]
     membership: Membership
     live_names: list[str]
+
+
+class WriteResult(msgspec.Struct, array_like=True):
+    # The digests of the payloads that a quorum has. The others were released by their front ends.
+    stored_digests: set[bytes]
+    unconfirmed: Unconfirmed
 
 
 class DiskCall(_Request):

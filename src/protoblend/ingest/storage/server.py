@@ -15,6 +15,7 @@ from protoblend.ingest.storage.reader import READER_TAG
 from protoblend.replication.disk import ReadRequest, SegmentDisk, StoreRequest, StoreResponse
 from protoblend.replication.quorum import QuorumWriter
 from protoblend.runtime.tasks import Signal, spawn_task
+from protoblend.serving.ipc.payload_buffer import PayloadReader
 from protoblend.serving.ipc.rpc import RpcChannel
 from protoblend.serving.ipc.supervisor import PING_INTERVAL_SECONDS
 
@@ -29,6 +30,7 @@ class StorageServer:
     ) -> None:
         self._tls = tls
         self._disk = disk
+        self._payloads = PayloadReader()
         self._disk_id: str | None = None
         self._ping_time = -math.inf
         self._ping_signal = Signal()
@@ -41,9 +43,10 @@ class StorageServer:
     async def answer_request(self, request: messages.Request) -> object:
         match request:
             case messages.WriteUploads():
-                return await self._writer.write(
-                    request.request, request.membership, request.live_names
-                )
+                records = self._payloads.read_payloads(request.handles)
+                write = StoreRequest(request.key, records, request.references)
+                result = await self._writer.write(write, request.membership, request.live_names)
+                return messages.WriteResult(set(records), result)
             case messages.DiskCall():
                 try:
                     return pickle.dumps(await self._disk.call(*pickle.loads(request.arguments)))

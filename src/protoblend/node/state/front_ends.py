@@ -198,6 +198,7 @@ class FrontEndPool:
             computing_urls,
             key_version=self._key_version,
             is_cut_off=is_cut_off,
+            closes_at=record.closes_at if record else 0.0,
             overload_seconds=self._measure_overload_seconds(),
         )
         for front_end in self._front_ends:

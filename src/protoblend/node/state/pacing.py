@@ -8,9 +8,11 @@ them from handshakes and the kernel when they are not. See journal/receipt-laten
 # A shorter shortage, such as the close of a small fleet, causes no pacing.
 _GRACE_SECONDS = 1.0
 _RAMP_SECONDS = 2.0
-MAX_BATCH_INTERVAL_SECONDS = 0.15
-# A large fleet's uploads never pause, so unpaced batches would use cores all the time.
-_FULLY_PACED_SITE_COUNT = 200_000
+SHORTAGE_INTERVAL_SECONDS = 0.15
+# A large fleet's uploads never pause, so unpaced batches would use cores all the time. Sites send
+# a copy of a request after 1 s.
+MAX_BATCH_INTERVAL_SECONDS = 0.3
+_FULLY_PACED_SITE_COUNT = 400_000
 
 
 class BatchPacer:
@@ -26,5 +28,7 @@ class BatchPacer:
 
     def get_interval_seconds(self, site_count: int = 0) -> float:
         fraction = max(self._excess_seconds - _GRACE_SECONDS, 0) / _RAMP_SECONDS
-        fraction = max(fraction, min(site_count / _FULLY_PACED_SITE_COUNT, 1))
-        return fraction * MAX_BATCH_INTERVAL_SECONDS
+        fleet_fraction = min(site_count / _FULLY_PACED_SITE_COUNT, 1)
+        return max(
+            fraction * SHORTAGE_INTERVAL_SECONDS, fleet_fraction * MAX_BATCH_INTERVAL_SECONDS
+        )

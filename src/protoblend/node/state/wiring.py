@@ -20,7 +20,6 @@ from protoblend.control.log.sqlite_log import SqliteLog
 from protoblend.control.membership.heartbeats import FailureDetector, Heartbeat
 from protoblend.control.membership.roles import AggregatorRole, EmbeddedRole, Role, WorkerRole
 from protoblend.control.membership.upgrades import Upgrader
-from protoblend.control.state.commands import FEATURE_LEVEL_0_4_0
 from protoblend.delivery.poll_checks import PollChecker
 from protoblend.delivery.relay import DeliveryRelay
 from protoblend.ingest.batcher import UploadBatcher
@@ -33,7 +32,6 @@ from protoblend.node.state.readiness import Readiness
 from protoblend.replication.disk import create_disk
 from protoblend.replication.http_client import HttpClient
 from protoblend.replication.node_client import NodeClient
-from protoblend.replication.quorum import WriteToQuorum
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier
@@ -151,15 +149,7 @@ def _create_replication(
     )
     storage = StorageClient(bundle, lambda: role.get_disk_id())
     replica = Replica(create_disk(bundle), storage, lambda: role.get_disk_id())
-
-    def choose_upload_writer() -> WriteToQuorum:
-        """A node of 0.3.1 has no storage process, and takes uploads as it takes manifests."""
-        has_links = follower.state.feature_level >= FEATURE_LEVEL_0_4_0
-        return storage.write_uploads if has_links else replicator.write_over_http
-
-    replicator: Replicator = Replicator(
-        replica, client, heartbeats.list_live_nodes, choose_upload_writer
-    )
+    replicator = Replicator(replica, client, heartbeats.list_live_nodes)
     etcd = EtcdClient(http_client, list_etcd_urls)
     verified_etcd = etcd.select_members(functools.partial(list_etcd_urls, is_verified=True))
     log: CommitLog
@@ -232,7 +222,9 @@ def _create_site_service(
     authenticator: Authenticator,
 ) -> SiteService:
     follower, clock, owners = replication.follower, rounds.clock, rounds.owners
-    batcher = UploadBatcher(follower, replication.replicator, lambda: len(owners.serving_nodes) - 1)
+    batcher = UploadBatcher(
+        follower, replication.replicator, lambda: len(owners.serving_nodes) - 1, replication.storage
+    )
     ingest = Ingest(follower, replication.archive, replication.reader, batcher, clock, metrics)
     checker = PollChecker(follower, authenticator, clock, rounds.compute)
     name = bundle.config.node.name

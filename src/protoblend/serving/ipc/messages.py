@@ -6,7 +6,7 @@ They are never stored or sent to another node, so they have no format version.
 import msgspec
 
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
-from protoblend.protocol.messages import CurrentRound
+from protoblend.serving.ipc.payload_buffer import PayloadHandle
 
 # The state process sends a `Status` at this interval, and gets a `FrontEndReport` in response.
 STATUS_INTERVAL_SECONDS = 0.25
@@ -51,14 +51,10 @@ class UploadContent(msgspec.Struct, array_like=True, gc=False):
     digest: bytes
     # The space's name and dimension.
     space_key: str
-    # The canonical form.
-    payload: bytes
+    # Of the canonical form. None for an upload that is known to be unchanged.
+    payload: PayloadHandle | None
     sketch: int = 0
     room_type_bucket: int = 0
-
-
-class GetRound(_Message):
-    """Answered by `RoundReply`."""
 
 
 class ProbeUpload(_Message):
@@ -101,7 +97,7 @@ class Refuse(_Message):
     failure: Failure
 
 
-Query = GetRound | ProbeUpload | PutUpload | PutDigest | GetReceipt | Refuse
+Query = ProbeUpload | PutUpload | PutDigest | GetReceipt | Refuse
 
 
 class Call(_Message):
@@ -130,13 +126,6 @@ class FrontEndReport(_Message):
     new_connection_counts: dict[str, int] = {}
 
 
-class RoundReply(_Message):
-    current_round: CurrentRound
-    highest_sequence: int | None
-    # The value of the owners header, or None for an operator's token.
-    owners: str | None
-
-
 class ContentRequest(_Message):
     # The algorithm version of the upload's round, or None if the round is closed.
     algorithm_version: int | None
@@ -150,7 +139,7 @@ class ReceiptReply(_Message):
     is_new: bool
 
 
-Reply = RoundReply | ContentRequest | ReceiptReply | Failure
+Reply = ContentRequest | ReceiptReply | Failure
 
 
 class Response(_Message):
@@ -179,6 +168,8 @@ class Status(_Message):
     is_accepting: bool = True
     # For how long the node has been deferring handshakes, or 0.
     overload_seconds: float = 0.0
+    # The Unix time of the open round's close.
+    closes_at: float = 0.0
 
 
 FrontEndMessage = Call | Cancellation | FrontEndReport

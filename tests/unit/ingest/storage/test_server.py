@@ -12,6 +12,8 @@ from protoblend.ingest.storage import messages, server
 from protoblend.ingest.storage.reader import LocalUploadReader
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.disk import SegmentDisk, StoreRequest
+from protoblend.replication.voters import Membership, Voter
+from protoblend.serving.ipc.payload_buffer import PayloadBuffer
 from protoblend.storage.segments import SegmentKey, SegmentStore
 from tests.support.scripted import Clock, Gate
 
@@ -72,3 +74,14 @@ async def test_a_local_reader_gets_the_stored_uploads_and_connects_again(storage
             reader._channel.close()
             await reader._channel.closed
     assert await reader.read_uploads(keys) == {}
+
+
+async def test_a_write_takes_its_payloads_from_the_front_end(storage):
+    buffer, voter = PayloadBuffer(), Voter(Mock(), "disk")
+    await storage.answer_request(messages.Ping("disk"))
+    buffer.release_payload(released := buffer.add_payload(b"released"))
+    handles = [(bytes(32), released), (*REQUEST.records, buffer.add_payload(b"payload"))]
+    request = messages.WriteUploads(REQUEST.key, handles, [], Membership(voters={"a": voter}), [])
+    assert await storage.answer_request(request) == messages.WriteResult({*REQUEST.records}, {})
+    assert (storage._disk.store.directory / "1.uploads").stat().st_size == 44 + len(b"payload")
+    assert storage._disk.store.read(REQUEST.key, REQUEST.records) == REQUEST.records

@@ -1,4 +1,8 @@
-from protoblend.node.state.pacing import MAX_BATCH_INTERVAL_SECONDS, BatchPacer
+from protoblend.node.state.pacing import (
+    MAX_BATCH_INTERVAL_SECONDS,
+    SHORTAGE_INTERVAL_SECONDS,
+    BatchPacer,
+)
 
 
 def list_intervals(samples):
@@ -16,8 +20,8 @@ def test_brief_shortages_cause_no_pacing():
 
 def test_a_lasting_shortage_raises_the_interval_to_its_maximum_despite_idle_moments():
     intervals = list_intervals(20 * [True, True, True, False])
-    assert max(intervals) == MAX_BATCH_INTERVAL_SECONDS
-    assert min(intervals[40:]) > 0.8 * MAX_BATCH_INTERVAL_SECONDS
+    assert max(intervals) == SHORTAGE_INTERVAL_SECONDS
+    assert min(intervals[40:]) > 0.8 * SHORTAGE_INTERVAL_SECONDS
 
 
 def test_pacing_ends_within_two_seconds_however_long_the_shortage_was():
