@@ -71,7 +71,7 @@ def add_traffic_arguments(add):
     add(
         "--client",
         choices=["documented", "0.3.1", "plain"],
-        default="documented",
+        default="0.3.1",
         help="`0.3.1` ignores expected_blend_seconds; `plain` has 3 s timeouts, retries after 1 s, "
         "and neither hedges nor watches",
     )

@@ -120,7 +120,8 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
     void close_unless_blocked(int result, const char* code) {
         int error = SSL_get_error(tls, result);
         if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return;
-        if (SSL_get_verify_result(tls) != X509_V_OK) code = "invalid_certificate";
+        if (ERR_GET_REASON(ERR_peek_last_error()) == SSL_R_CERTIFICATE_VERIFY_FAILED)
+            code = "invalid_certificate";
         ERR_clear_error();
         close_socket(code);
     }
