@@ -30,7 +30,8 @@ from protoblend.config.node import load_node_bundle
 MAX_CONCURRENT_HANDSHAKE_COUNT = 64
 
 
-def serve_bare_tls(server, context):
+def serve_bare_tls(server, bundle_directory):
+    context = load_public_key_pair(load_node_bundle(bundle_directory)).context
     poller, connections = select.epoll(), {}
     poller.register(server, select.EPOLLIN)
     while True:
@@ -109,7 +110,8 @@ def measure_server(name, address, list_pids, tokens, context, rate):
         f"{1e6 * (seconds - start_seconds) / 6 / len(tokens):.2f} us a second and "
         f"{(size_kib - start_kib) / len(tokens):.1f} KiB while it waits"
     )
-    return connections
+    for connection in connections:
+        connection.close()
 
 
 async def enroll_sites(local, site_count):
@@ -142,13 +144,14 @@ def main():
 
         options = tokens, context, arguments.rate
         measure_server("front ends", (url.hostname, url.port), list_front_ends, *options)
-        keys = load_public_key_pair(load_node_bundle(local.cluster.get_bundle_directory(name)))
+        directory = local.cluster.get_bundle_directory(name)
         with socket.create_server((url.hostname, 0)) as server:
             server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            bare = multiprocessing.get_context("fork").Process(
-                target=serve_bare_tls, args=(server, keys.context), daemon=True
+            bare = multiprocessing.get_context("spawn").Process(
+                target=serve_bare_tls, args=(server, directory), daemon=True
             )
             bare.start()
+            time.sleep(3)
             os.sched_setaffinity(bare.pid, os.sched_getaffinity(local.get_pid(name)))
             measure_server("bare server", server.getsockname(), lambda: [bare.pid], *options)
             bare.kill()

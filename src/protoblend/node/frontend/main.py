@@ -43,7 +43,7 @@ _RESERVE_ACCEPT_DELAY_SECONDS = 0.5
 _FLOODED_HANDSHAKE_DELAY_SECONDS = 0.05
 # A large fleet's standby connections can wait until the sites that poll have their blends.
 _DELIVERY_HANDSHAKE_DELAY_SECONDS = 0.004
-# From this many connections on, the sockets are polled at an interval.
+# From this many connections on, the sockets are polled at an interval, until half are left.
 _MIN_BATCHED_CONNECTION_COUNT = 4096
 _POLLER_INTERVAL_SECONDS = 0.05
 # Between two exchanges with the state process during a series of handshakes.
@@ -149,8 +149,10 @@ class FrontEndServer:
             self._blends.is_delivering * _DELIVERY_HANDSHAKE_DELAY_SECONDS,
         )
         listener.overload_seconds = status.overload_seconds
-        is_batched = count >= _MIN_BATCHED_CONNECTION_COUNT
-        self._poller.interval_seconds = is_batched * _POLLER_INTERVAL_SECONDS
+        if count >= _MIN_BATCHED_CONNECTION_COUNT:
+            self._poller.interval_seconds = _POLLER_INTERVAL_SECONDS
+        elif count < _MIN_BATCHED_CONNECTION_COUNT / 2:
+            self._poller.interval_seconds = 0.0
 
 
 def _enforce_timeouts(connections: Iterable[Connection], now: float) -> None:

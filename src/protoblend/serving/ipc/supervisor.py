@@ -27,9 +27,11 @@ _Options = TypeVar("_Options")
 RESTART_DELAY_SECONDS = 0.1
 PING_INTERVAL_SECONDS = 0.25
 # Counted in pings and not in seconds, so that a pause of the state process kills no child.
-_MAX_UNANSWERED_COUNT = round(4.0 / PING_INTERVAL_SECONDS)
+_MAX_BLOCKED_COUNT = round(4.0 / PING_INTERVAL_SECONDS)
 # The limit for a child that is starting, or is short of CPU time.
-_MAX_UNANSWERED_COUNT_IF_BUSY = round(60.0 / PING_INTERVAL_SECONDS)
+_MAX_UNANSWERED_COUNT = round(60.0 / PING_INTERVAL_SECONDS)
+# A child whose main thread has run this long between two pings is not blocked.
+_MIN_PROGRESS_SECONDS = 0.005
 # The kernel kills a child when the thread that started it ends. This thread never ends.
 _executor = ThreadPoolExecutor(1, "child-parent")
 _children: list["ChildProcess"] = []
@@ -51,17 +53,22 @@ class ChildProcess:
         self.has_answered = False
         self._kill = kill
         self._unanswered_count = 0
+        # The latest unanswered pings in a row that found the child blocked.
+        self._blocked_count = 0
+        self._cpu_seconds = 0.0
 
     def record_answer(self) -> None:
-        self.has_answered, self._unanswered_count = True, 0
+        self.has_answered, self._unanswered_count, self._blocked_count = True, 0, 0
 
     def count_ping(self) -> None:
         """Call this once in each `PING_INTERVAL_SECONDS`. It kills a child that stays silent."""
         self._unanswered_count += 1
-        if self._unanswered_count <= _MAX_UNANSWERED_COUNT:
-            return
-        is_busy = not self.has_answered or self.is_runnable()
-        if not is_busy or self._unanswered_count > _MAX_UNANSWERED_COUNT_IF_BUSY:
+        is_busy = not self.has_answered or (self._unanswered_count > 1 and self._is_progressing())
+        self._blocked_count = 0 if is_busy else self._blocked_count + 1
+        if (
+            self._blocked_count > _MAX_BLOCKED_COUNT
+            or self._unanswered_count > _MAX_UNANSWERED_COUNT
+        ):
             logger.warning("%s %d does not answer", self.name, self.pid)
             self._kill()
 
@@ -70,6 +77,16 @@ class ChildProcess:
         with contextlib.suppress(OSError):
             return "State:\tR" in Path(f"/proc/{self.pid}/status").read_text()
         return False
+
+    def _is_progressing(self) -> bool:
+        """A starved child also waits for the GIL or a kernel lock at some of the pings."""
+        previous_seconds = self._cpu_seconds
+        with contextlib.suppress(OSError):
+            self._cpu_seconds = (
+                int(Path(f"/proc/{self.pid}/schedstat").read_text().split()[0]) / 1e9
+            )
+        has_run = self._cpu_seconds - previous_seconds > _MIN_PROGRESS_SECONDS
+        return self.is_runnable() or (has_run and self._unanswered_count > 2)
 
 
 def list_child_pids() -> list[int]:

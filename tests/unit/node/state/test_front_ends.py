@@ -1,7 +1,9 @@
 """When the state process replaces a front end that does not answer."""
 
 import asyncio
+import os
 import subprocess
+import time
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -34,6 +36,27 @@ async def test_a_busy_front_end_gets_longer_than_a_blocked_one(command, state, e
         finally:
             process.kill()
     assert (ping_count - 1) * messages.STATUS_INTERVAL_SECONDS == expected_seconds
+
+
+def test_a_starved_child_that_is_blocked_at_most_pings_is_kept(monkeypatch):
+    child = ChildProcess("child", 0, kill := Mock())
+    child.record_answer()
+    for index in range(200):
+        monkeypatch.setattr(child, "is_runnable", Mock(return_value=index % 10 == 0))
+        child.count_ping()
+    kill.assert_not_called()
+
+
+def test_a_child_that_runs_only_between_pings_is_kept(monkeypatch):
+    child = ChildProcess("child", os.getpid(), kill := Mock())
+    monkeypatch.setattr(child, "is_runnable", lambda: False)
+    child.record_answer()
+    for _ in range(20):
+        end_seconds = time.thread_time() + 0.02
+        while time.thread_time() < end_seconds:
+            pass
+        child.count_ping()
+    kill.assert_not_called()
 
 
 async def test_a_front_end_whose_reports_are_queued_behind_other_messages_is_kept():
