@@ -12,7 +12,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
-import llvmlite
+import llvmlite.binding
 import numba
 from numba.core import caching, compiler, serialize
 
@@ -52,7 +52,8 @@ class KernelCache(caching.NullCache):  # type: ignore[misc]
         # Such code contains addresses that are valid only in this process.
         if result.library.has_dynamic_globals:
             return
-        payload = serialize.dumps(result._reduce())
+        (name, kind, (object_code, bitcode)), *fields = result._reduce()
+        payload = serialize.dumps(((name, kind, (object_code, _strip_bitcode(bitcode))), *fields))
         for path in self._list_paths(signature, result.codegen):
             with contextlib.suppress(OSError):
                 path.parent.mkdir(parents=True, exist_ok=True)
@@ -63,6 +64,17 @@ class KernelCache(caching.NullCache):  # type: ignore[misc]
         key = repr((_BUILD_DIGEST, tuple(map(str, signature)), codegen.magic_tuple()))
         name = f"{self._name}-{hashlib.sha256(key.encode()).hexdigest()[:24]}.kernel"
         return [directory / name for directory in _list_directories()]
+
+
+def _strip_bitcode(bitcode: bytes) -> bytes:
+    """Keep only the names that `bitcode` defines, by which Numba finds the machine code.
+
+    The rest serves calls from other kernels, and would take 20 MB in a node.
+    """
+    module = llvmlite.binding.parse_bitcode(bitcode)
+    values = *module.functions, *module.global_variables
+    lines = [f'@"{value.name}" = global i8 0' for value in values if not value.is_declaration]
+    return bytes(llvmlite.binding.parse_assembly("\n".join(lines)).as_bitcode())
 
 
 def _list_directories() -> list[Path]:

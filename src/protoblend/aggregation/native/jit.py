@@ -17,10 +17,11 @@ _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrap
 
 
 def compile_kernel(function: Function) -> Function:
-    """Compile a function that Python calls. It releases the GIL and is cached on disk."""
+    """Compile a function that only Python calls. It releases the GIL and is cached on disk."""
     kernel = numba.njit(**_OPTIONS)(function)
     kernel._cache = KernelCache(f"{function.__module__}.{function.__qualname__}")
-    return cast(Function, kernel)
+    # Unlike `kernel`, its method cannot be called by compiled code. See `KernelCache`.
+    return cast(Function, kernel.__call__)
 
 
 def compile_subroutine(function: Function) -> Function:

@@ -18,7 +18,7 @@ def run_kernel():
     """Run a new copy of a kernel, and return whether it came from the cache."""
     kernel = compile_kernel(add_one)
     assert kernel(41) == 42
-    return bool(kernel.stats.cache_hits)
+    return bool(kernel.__self__.stats.cache_hits)
 
 
 @pytest.mark.parametrize(
