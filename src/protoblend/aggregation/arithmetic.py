@@ -18,6 +18,7 @@ from protoblend.aggregation.native.simd import (
 Floats = NDArray[np.float64]
 Rows = NDArray[np.float32]
 Integers = NDArray[np.int64]
+Real = TypeVar("Real", float, Floats)
 Bits = TypeVar("Bits", np.uint64, NDArray[np.uint64])
 
 MAX_DECAY_EXPONENT = 400.0
@@ -87,7 +88,7 @@ def compute_row_distance(address: int, other_address: int, feature_weights: Floa
 
 
 @compile_subroutine
-def compute_decay(exponent: float) -> float:
+def compute_decay(exponent: Real) -> Real:
     """Return exp(-exponent) for 0 <= exponent <= MAX_DECAY_EXPONENT, without libm.
 
     It is a Taylor polynomial of exponent / 1024, squared ten times. The relative error is below

@@ -103,22 +103,17 @@ class PreparedRound:
         """
         (tile,) = self.plan_tiles({site_id: upload or self._uploads[site_id]})
         support = (blender := tile.create_blender()).compute_tile().support[0].tolist()
-        may_be_sampled = has_sample_size(self._record, self._references.list_uploads())
         explanations = []
         for label, peers in enumerate(blender.explain_site(0)):
             reason = peers.unfilled_reason
-            if may_be_sampled and reason == NO_HOLDER_REASON:
+            if reason == NO_HOLDER_REASON and self._may_be_sampled:
                 reason = _NO_SAMPLED_HOLDER_REASON
             peer_count = int(np.count_nonzero(peers.weights > 0))
             heaviest = np.argsort(-peers.weights, kind="stable")[peer_offset:peer_count]
-            weights = [
-                PeerWeight(
-                    tile.space.get_site_id(peers.sites[index]),
-                    float(peers.weights[index]),
-                    float(peers.distances[index]),
-                )
-                for index in heaviest[:MAX_EXPLAINED_PEER_COUNT]
-            ]
+            heaviest = heaviest[:MAX_EXPLAINED_PEER_COUNT]
+            site_ids = tile.space.list_site_ids(peers.sites[heaviest])
+            values = peers.weights[heaviest].tolist(), peers.distances[heaviest].tolist()
+            weights = list(map(PeerWeight, site_ids, *values))
             explanations.append(
                 ClassExplanation(label, support[label], weights, reason, peer_count)
             )
@@ -146,6 +141,10 @@ class PreparedRound:
         if len(used_indices) == 1:
             return {keys[used_indices[0]]: uploads}
         return {keys[index]: uploads.select_sites(indices == index) for index in used_indices}
+
+    @functools.cached_property
+    def _may_be_sampled(self) -> bool:
+        return has_sample_size(self._record, self._references.list_uploads())
 
     @functools.cached_property
     def _default_dimensions(self) -> DefaultDimensions:

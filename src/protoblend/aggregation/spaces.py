@@ -95,8 +95,8 @@ class PreparedSpace:
         key = self._name, self._table.dimension, deviations and deviations.is_logarithmic
         return _hash_fields((*key, self._sample_size.bit_length()))
 
-    def get_site_id(self, reference_index: int) -> str:
-        return bytes(self._site_ids[reference_index]).decode()
+    def list_site_ids(self, reference_indices: Integers) -> list[str]:
+        return list(map(bytes.decode, self._site_ids[reference_indices].tolist()))
 
     def plan_tiles(
         self, uploads: UploadColumns, tile_size: int, thread_count: int

@@ -117,8 +117,7 @@ class FedApaBlender:
         for label, peers in enumerate(explanations):
             if self._table.addresses[site, label] and len(peers.sites):
                 distances = all_distances[label, peers.sites]
-                exponents = (distances / self._space.temperature).tolist()
-                weights = np.array([compute_decay(exponent) for exponent in exponents])
+                weights = compute_decay(distances / self._space.temperature)
                 weights /= weights.cumsum()[-1]
                 explanations[label] = ClassPeers(peers.sites, weights, distances)
         return explanations
