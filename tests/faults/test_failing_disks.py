@@ -151,6 +151,27 @@ async def test_deltas_on_a_stalled_disk_do_not_stop_that_nodes_blends(create_clu
     end_faults(cluster)
 
 
+@pytest.mark.fault_matrix
+async def test_stalled_caches_of_all_compute_processes_cost_no_blend(create_cluster):
+    """The site `absent` uploads once, so its blend should move from a board to the caches."""
+    cluster = await create_cluster()
+    api, injectors = ApiClient(cluster.local.cluster), cluster.injectors.values()
+    api.change_sites(["absent"])
+    for injector in injectors:
+        injector.set_faults(blend_cache_stall=True)
+    assert put_whole(api, "absent", (1, 1), cluster.create_upload()).status == 201
+    api.close_round()
+    expected_blend = api.get_blend("absent").message
+    async with run_delta_load(cluster) as load:
+        await wait_until(lambda: all(item.was_triggered("blend_cache_stall") for item in injectors))
+        for _ in range(2):
+            await load.wait_for_full_round()
+        for node in cluster.local.cluster.nodes:
+            answer = await asyncio.to_thread(api.get_blend, "absent", url=node.url)
+            assert answer.message == expected_blend
+        end_faults(cluster)
+
+
 @pytest.mark.parametrize("fault", create_matrix(DISK_FAULTS))
 async def test_a_worker_with_a_failing_disk_still_computes(create_cluster, fault):
     cluster = await create_cluster(worker_count=1)

@@ -9,6 +9,7 @@ import functools
 import json
 import os
 import shutil
+import sqlite3
 import ssl
 import threading
 import time
@@ -65,13 +66,23 @@ def _wrap_sync(sync):
 
 
 def _read_at_offset(descriptor, *arguments, read_at_offset=os.pread):
-    is_segment = os.readlink(f"/proc/self/fd/{descriptor}").endswith(".uploads")
+    path = os.readlink(f"/proc/self/fd/{descriptor}")
+    # A board is in memory.
+    if path.startswith("/memfd:"):
+        return read_at_offset(descriptor, *arguments)
+    is_segment = path.endswith(".uploads")
     while trigger_fault("read_stall") or (is_segment and trigger_fault("upload_read_stall")):
         time.sleep(_POLL_INTERVAL_SECONDS)
     if is_segment and (delay_seconds := trigger_fault("upload_read_delay_seconds")):
         with _disk_lock:
             time.sleep(delay_seconds)
     return read_at_offset(descriptor, *arguments)
+
+
+def _connect_database(path, *arguments, connect=sqlite3.connect, **options):
+    while str(path).endswith("blend-cache.sqlite") and trigger_fault("blend_cache_stall"):
+        time.sleep(_POLL_INTERVAL_SECONDS)
+    return connect(path, *arguments, **options)
 
 
 def _get_disk_usage(path, get_real_usage=shutil.disk_usage):
@@ -91,6 +102,7 @@ def _wrap_socket(*arguments, wrap_socket=ssl.SSLContext.wrap_socket, **options):
 ssl.SSLContext.wrap_socket = _wrap_socket
 os.fsync, os.fdatasync = _wrap_sync(os.fsync), _wrap_sync(os.fdatasync)
 os.pread = _read_at_offset
+sqlite3.connect = _connect_database
 shutil.disk_usage = _get_disk_usage
 time.time = _get_time
 threading.Thread(target=_poll_control_file, daemon=True).start()
