@@ -103,13 +103,13 @@ class Scheduler:
     def get_kernel_failure(self) -> str | None:
         return self._job.get_kernel_failure() if self._job else None
 
-    def is_recovering(self) -> bool:
-        """Whether this node's first job is unfinished, or others that started with it may be."""
-        job = self.start_newest_job()
-        if job is None or not self._is_job_cold:
+    def should_defer_prefetch(self) -> bool:
+        """Whether the live job is unfinished, or after a restart those of other nodes may be."""
+        if (job := self.start_newest_job()) is None:
             return False
         return self.computed_round != job.round or (
-            time.monotonic() < self._takeover_time
+            self._is_job_cold
+            and time.monotonic() < self._takeover_time
             and any(node.computed_round < job.round for node in self._owners.live_nodes.values())
         )
 

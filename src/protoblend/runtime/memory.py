@@ -18,11 +18,14 @@ def share_allocator_arenas() -> None:
         ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
-def keep_free_memory() -> None:
-    """Reuse freed blocks until `release_free_memory`. A page fault costs more than a copy."""
+def keep_free_memory(max_size_bytes: int = -1) -> None:
+    """Reuse freed blocks until `release_free_memory`. A page fault costs more than a copy.
+
+    A `max_size_bytes` other than -1 limits the free memory at the end of the heap.
+    """
     if _malloc_trim:
         ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, _MAX_MMAP_THRESHOLD_BYTES)
-        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, -1)
+        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, max_size_bytes)
 
 
 def release_free_memory() -> None:

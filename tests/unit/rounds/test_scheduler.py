@@ -255,15 +255,15 @@ async def test_a_restarted_node_leaves_their_shards_to_nodes_that_start_or_load(
     await node.cluster.close_round()
     del node.nodes["a"]
     job = await node.close_round()
-    assert node.scheduler.is_recovering()
+    assert node.scheduler.should_defer_prefetch()
     await node.schedule_until(lambda: node.scheduler.computed_round == 2)
     assert list_published(job) == sorted(list_owned_sites("c"))
-    assert node.scheduler.is_recovering()
+    assert node.scheduler.should_defer_prefetch()
     node.clock.seconds += 2
     node.scheduler.schedule_shards()
     await node.schedule_until(lambda: job.is_idle)
     assert list_published(job) == sorted(list_owned_sites("c", "bc"))
-    assert not node.scheduler.is_recovering()
+    assert not node.scheduler.should_defer_prefetch()
 
 
 async def test_blends_are_computed_while_the_other_uploads_load_slowly(node, monkeypatch):

@@ -13,6 +13,9 @@ TAGS_ONLY_CELL = -1
 # A cell's tile may have this many times `tile_size` sites, which share the packing of its rows.
 _CELL_TILE_FACTOR = 4
 _BLOCK_SIZE = 3072
+# Smaller tiles spread a small batch evenly over the threads, and need less scratch space.
+_MIN_TILES_PER_THREAD = 4
+_MAX_TILE_DIVISOR = 3
 
 
 def plan_peer_tiles(
@@ -21,6 +24,9 @@ def plan_peer_tiles(
     # A search for links packs each cell's list, which only a whole batch amortizes.
     block_size = batch.site_count if space.cells and space.cells.has_links else _BLOCK_SIZE
     block_thread_count = thread_count if batch.site_count <= block_size else 1
+    if not space.cells and thread_count > 1:
+        even_size = -(-batch.site_count // (_MIN_TILES_PER_THREAD * thread_count))
+        tile_size = min(tile_size, max(even_size, tile_size // _MAX_TILE_DIVISOR))
     cells, sort_keys = np.zeros((2, batch.site_count), np.int64)
 
     def locate_block(start: int, stop: int) -> None:

@@ -48,14 +48,12 @@ class PeerSpace:
         self._statistics = statistics = estimate_space_statistics(
             signatures, parameters, not uses_cells, thread_count
         )
-        self.fleet = describe_fleet(table, statistics, parameters, thread_count)
         noise = compute_noise(signatures.rows.weights, invert_counts(table.sample_counts))
         self.typical_noise = float(compute_lower_median(noise[statistics.sample], default=1.0))
         self.peer_penalties = rule.compute_peer_penalties(signatures.rows.weights[:, :CLASS_COUNT])
-        self.cells: Cells | None = None
-        if uses_cells:
-            relative_noise = noise / self.typical_noise
-            self.cells = Cells(signatures, statistics, relative_noise, parameters, thread_count)
+        cell_inputs = signatures, statistics, noise / self.typical_noise, parameters, thread_count
+        get_cells = start_call(lambda: Cells(*cell_inputs) if uses_cells else None, thread_count)
+        self.fleet = describe_fleet(table, statistics, parameters, thread_count)
         sample = signatures.rows.select_sites(statistics.sample)
         self._sample_search = CentroidSearch(signatures, sample, statistics, parameters, 1)
         self.room_types = get_room_types()
@@ -95,6 +93,7 @@ class PeerSpace:
                 table, signatures, scale_sites, parameters, rule.OCCUPIED_MASK
             )
         self.tag_blender = TagBlender(table, signatures, statistics.peer_rows, self.fleet, types)
+        self.cells = get_cells()
 
     @functools.cached_property
     def holder_counts(self) -> list[int]:

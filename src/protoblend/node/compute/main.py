@@ -15,16 +15,20 @@ from protoblend.node.compute.server import ComputeServer
 from protoblend.node.logs import configure_logging
 from protoblend.replication.http_client import HttpClient
 from protoblend.replication.node_client import NodeClient
+from protoblend.runtime.memory import keep_free_memory
 from protoblend.runtime.tasks import run_periodically
 from protoblend.serving.ipc.supervisor import run_child
 
 _RELOAD_INTERVAL_SECONDS = 2.0
+# About the scratch space of eight tiles, which the next ones would otherwise fault in again.
+_MAX_FREE_SIZE_BYTES = 512 << 20
 
 
 async def _serve_computations(
     bundle: NodeBundle, connection: socket.socket, storage_descriptor: int
 ) -> None:
     aiofastnet.patch_loop(asyncio.get_running_loop())
+    keep_free_memory(_MAX_FREE_SIZE_BYTES)
     tls = NodeTls(bundle)
 
     async def reload_certificates() -> None:

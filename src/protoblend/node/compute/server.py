@@ -96,11 +96,11 @@ class ComputeServer:
         copy, node = self._copy, self._bundle.config.node
         is_following = copy.create_check(lambda conditions: conditions.is_following)
         may_maintain = copy.create_check(lambda conditions: conditions.may_maintain)
-        # After a restart, the aggregators first serve the round whose blends sites wait for.
+        # The round whose blends sites wait for comes first.
         may_prefetch = copy.create_check(
             lambda conditions: (
                 conditions.is_following
-                and (conditions.is_close_near or not self._scheduler.is_recovering())
+                and (conditions.is_close_near or not self._scheduler.should_defer_prefetch())
             )
         )
         collector = garbage.GarbageCollector(
