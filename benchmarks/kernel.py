@@ -4,8 +4,8 @@
     python -m benchmarks.kernel --sites 400000 --nodes 3 --no-numpy --uploads typical --fleets load
 
 The kernel's time covers the reference set, its preparation and one node's share of the blends, from
-uploads and their receipts' sketches to `Blend` objects. The stall is the longest time for which
-another thread could not run.
+described uploads and their receipts' sketches to `Blend` objects. A node describes an upload when it
+arrives. The stall is the longest time for which another thread could not run.
 NumPy starts from dense arrays and ends with one. For AVX2 alone, set
 NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2 OPENBLAS_CORETYPE=Haswell.
 """
@@ -25,7 +25,13 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from protoblend.aggregation import BlendTile, PreparedRound, select_references, verify_golden_digest
+from protoblend.aggregation import (
+    BlendTile,
+    PreparedRound,
+    UploadColumns,
+    select_references,
+    verify_golden_digest,
+)
 from protoblend.protocol.blends import request_compact_blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord
@@ -151,18 +157,17 @@ def blend_with_numpy(prototypes, is_present, temperature=0.5, tile_size=512):
     return blends
 
 
-def time_kernel(uploads, sketches, arguments, stalls):
+def time_kernel(uploads, columns, sketches, arguments, stalls):
     """Return the seconds to prepare, in all and for one more site, and the classes of a blend."""
     site_ids = list(uploads)
-    own_uploads = {site_id: uploads[site_id] for site_id in site_ids[:: arguments.nodes]}
     start_time = CLOCKS[arguments.clock]()
     parameters = {"all_pairs_limit": 2**31, "reference_count": 2**20} if arguments.all_pairs else {}
     record = RoundRecord(round=1, strategy=arguments.strategy, parameters=parameters)
     with record_stalls(stalls), ThreadPoolExecutor(arguments.threads) as executor:
-        indices = np.flatnonzero(select_references(record, site_ids, sketches)).tolist()
-        references = {site_ids[index]: uploads[site_ids[index]] for index in indices}
+        references = columns.select_sites(select_references(record, site_ids, sketches))
         prepared = PreparedRound.from_references(record, references, "", arguments.threads)
         prepared_time = CLOCKS[arguments.clock]()
+        own_uploads = columns.select_sites(slice(None, None, arguments.nodes))
         tiles = prepared.plan_tiles(own_uploads, arguments.threads)
         blends = [blend for tile in executor.map(BlendTile.compute_blends, tiles) for blend in tile]
         end_time = CLOCKS[arguments.clock]()
@@ -190,10 +195,13 @@ def run_case(upload_kind, fleet_kind, arguments):
     if arguments.compact:
         uploads = {site: request_compact_blend(upload, None) for site, upload in uploads.items()}
     sketches = np.fromiter(map(compute_sketch, uploads.values()), np.uint64)
+    start_time = CLOCKS[arguments.clock]()
+    columns = UploadColumns.convert(uploads)
+    description_seconds = CLOCKS[arguments.clock]() - start_time
     arrays = convert_to_arrays(uploads) if arguments.numpy else None
     kernel_times, numpy_times, stalls, input_gib = [], [], [], get_peak_memory_gib()
     for _ in range(arguments.repeats):
-        kernel_times.append(time_kernel(uploads, sketches, arguments, stalls))
+        kernel_times.append(time_kernel(uploads, columns, sketches, arguments, stalls))
         if arrays:
             start_time = CLOCKS[arguments.clock]()
             blend_with_numpy(*arrays)
@@ -203,6 +211,7 @@ def run_case(upload_kind, fleet_kind, arguments):
     line = (
         f"{fleet_kind}, {class_count:.1f} classes: {arguments.strategy} {format_seconds(total)}, "
         f"preparation {format_seconds(preparation)}, one site {1000 * np.median(single):.1f} ms, "
+        f"describing all uploads {description_seconds:.3f} s, "
         f"{filled[0]:.1f} filled, stall {1000 * max(stalls):.0f} ms, "
         f"peak memory {input_gib:.2f} GiB before and {get_peak_memory_gib():.2f} after"
     )
