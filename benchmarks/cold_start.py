@@ -15,6 +15,7 @@ import os
 import re
 import shutil
 import ssl
+import subprocess
 import sys
 import tempfile
 import time
@@ -100,6 +101,15 @@ async def verify_blends(local, site_count):
         raise SystemExit("the nodes' blends are incomplete or differ")
 
 
+def measure_replay(local):
+    command = "rounds", "replay", "--strategy", "fedapa", "--cluster", local.directory
+    start_time = time.monotonic()
+    subprocess.run(
+        [sys.executable, "-m", "protoblend.cli", *command], check=True, stdout=subprocess.DEVNULL
+    )
+    print(f"`rounds replay --strategy fedapa` took {time.monotonic() - start_time:.1f} s")
+
+
 def measure_start(local, arguments):
     start_time, pending_names = time.monotonic(), set(local.node_names)
     with mock.patch.object(sys, "executable", arguments.node_python):
@@ -120,6 +130,8 @@ def measure_start(local, arguments):
     if pending_names:
         raise SystemExit(f"{len(pending_names)} nodes did not finish within {arguments.timeout} s")
     uvloop.run(verify_blends(local, arguments.sites))
+    if arguments.replay:
+        measure_replay(local)
 
 
 def run_trial(local, arguments):
@@ -142,6 +154,7 @@ def main():
         "--logged", type=float, default=1, help="the fraction of the round after the checkpoint"
     )
     parser.add_argument("--empty-workers", action="store_true", help="delete their uploads first")
+    parser.add_argument("--replay", action="store_true", help="then time `rounds replay`")
     parser.add_argument("--timeout", type=float, default=600, help="seconds")
     parser.add_argument("--directory", type=Path, help="keep the files here, and reuse them")
     parser.add_argument(

@@ -4,8 +4,8 @@
     python -m benchmarks.kernel --sites 400000 --nodes 3 --no-numpy --uploads typical --fleets load
 
 The kernel's time covers the reference set, its preparation and one node's share of the blends, from
-described uploads and their receipts' sketches to `Blend` objects. A node describes an upload when it
-arrives. The stall is the longest time for which another thread could not run.
+described uploads and their receipts' sketches to `Blend` objects. A node describes an upload when
+it arrives. The stall is the longest time for which another thread could not run.
 NumPy starts from dense arrays and ends with one. For AVX2 alone, set
 NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2 OPENBLAS_CORETYPE=Haswell.
 """
