@@ -55,24 +55,34 @@ _SHAPE_BITS = [1 << bit for bit in range(SHAPE.bit_count)]
 
 def compute_sketch(upload: Upload, algorithm_version: int = NEWEST_ALGORITHM_VERSION) -> int:
     """Return the unsigned 64-bit sketch of `upload` for a round of `algorithm_version`."""
-    stratum = f"{upload.tags.get(ROOM_TYPE_TAG)}\0{upload.tags.get(HARDWARE_TAG)}"
+    tags = upload.tags
     row = (upload.prototypes or upload.unlabelled_mean)[: 4 * upload.dimension]
     content = zlib.crc32(row)
     if upload.classes and algorithm_version >= FIRST_HIGHEST_CLASS_VERSION:
         content = content << HIGHEST_CLASS.bit_count | upload.classes[-1]
     return (
-        SPACE.pack_value(zlib.crc32(upload.space.encode(), upload.dimension))
-        | STRATUM.pack_value(zlib.crc32(stratum.encode()))
-        | SHAPE.pack_value(_compare_features(row) if row else 0)
-        | EVIDENCE.pack_value(_compute_evidence(upload))
+        _pack_cohort(
+            upload.space, upload.dimension, tags.get(ROOM_TYPE_TAG), tags.get(HARDWARE_TAG)
+        )
+        | (_compare_features(row) if row else 0) << SHAPE.shift
+        | _compute_evidence(upload) << EVIDENCE.shift
         | CONTENT.pack_value(content)
     )
+
+
+@functools.lru_cache(1024)
+def _pack_cohort(space: str, dimension: int, room_type: str | None, hardware: str | None) -> int:
+    stratum = STRATUM.pack_value(zlib.crc32(f"{room_type}\0{hardware}".encode()))
+    return SPACE.pack_value(zlib.crc32(space.encode(), dimension)) | stratum
 
 
 def _compute_evidence(upload: Upload) -> int:
     if not upload.classes:
         return MEAN_ONLY_EVIDENCE if upload.unlabelled_count else 0
-    total = sum([16 * n // (n + _HALF_WEIGHT_SAMPLE_COUNT) for n in upload.sample_counts])
+    total = 0
+    for count in upload.sample_counts:
+        if (total := total + 16 * count // (count + _HALF_WEIGHT_SAMPLE_COUNT)) >= 16 * 5:
+            break
     return MEAN_ONLY_EVIDENCE + 1 + min(total // 16, 5)
 
 

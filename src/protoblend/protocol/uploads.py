@@ -49,6 +49,7 @@ CANONICAL_MAGICS = _CANONICAL_MAGIC, _CANONICAL_MAGIC_WITH_MEAN
 # An upper bound: the values take up to 88 KiB, and the tags up to 17 KiB.
 MAX_CANONICAL_SIZE_BYTES = 128 << 10
 _CANONICAL_HEADER = struct.Struct("<4sHBB")
+_CLASSES = frozenset(range(limits.CLASS_COUNT))
 _FLOAT32 = np.dtype("<f4")
 _STRING_LENGTH = struct.Struct("<H")
 # Above any valid upload, commas in tags included. Counting costs far less than parsing.
@@ -344,6 +345,13 @@ def _validate_classes(classes: Sequence[int], sample_counts: Sequence[int]) -> N
         _reject_upload(
             f"sample_counts has {len(sample_counts)} entries, but classes has {len(classes)}"
         )
+    # Only an invalid upload needs the loop. The sum finds a NaN, which `min` and `max` can miss.
+    if (
+        len(_CLASSES.intersection(classes)) == len(classes) > 0
+        and limits.MIN_SAMPLE_COUNT <= min(sample_counts) <= sum(sample_counts)
+        and max(sample_counts) <= limits.MAX_SAMPLE_COUNT
+    ):
+        return
     seen_classes = set()
     for index, (label, sample_count) in enumerate(zip(classes, sample_counts, strict=True)):
         if not 0 <= label < limits.CLASS_COUNT or label % 1:
