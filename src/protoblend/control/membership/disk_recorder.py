@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 
 import msgspec
@@ -47,6 +48,7 @@ class DiskStateRecorder:
         self._has_started = self._has_snapshot = False
         self._founding_obstacle: str | None = None
         self._fork_observer: str | None = None
+        self._fork_check_time = -math.inf
         self._name = name
         self._heartbeats = heartbeats
         self._follower = follower
@@ -75,9 +77,14 @@ class DiskStateRecorder:
             self.confirmed_learner_id,
         )
 
-    def find_fork(self) -> str | None:
-        """Return why this disk must stay apart from the other nodes, until the process ends."""
-        if self._fork_observer is None and (own := self.get_report()):
+    def find_fork(self, max_age_seconds: float = 0.0) -> str | None:
+        """Return why this disk must stay apart from the other nodes, until the process ends.
+
+        The heartbeats of the last `max_age_seconds` may be ignored.
+        """
+        is_due = (now := time.monotonic()) >= self._fork_check_time + max_age_seconds
+        if is_due and self._fork_observer is None and (own := self.get_report()):
+            self._fork_check_time = now
             reports = self._heartbeats.get_disk_reports(since_time=0.0)
             self._fork_observer = find_fork_observer(self._name, own, reports)
         return self._fork_observer and (

@@ -58,6 +58,8 @@ Loop = Coroutine[Any, Any, NoReturn]
 _EMBEDDED_DISK_ID = "embedded"
 _UNVERIFIED_REASON = "waiting for a majority to confirm the data of this node's etcd member"
 _PROGRESS_INTERVAL_SECONDS = 1.0
+# Every site request needs this check, which costs more than that of its token.
+_FORK_CHECK_SECONDS = 0.005
 _SUPERVISION_INTERVAL_SECONDS = 0.2
 # The other aggregators judge this node by its last two flushes.
 _FLUSH_INTERVAL_SECONDS = 0.5
@@ -348,7 +350,7 @@ class AggregatorRole(Role):
 
     def get_waiting_reason(self) -> str | None:
         """An approved disk serves without its etcd member, as a worker does."""
-        state, reason = self._follower.current_state, self._recorder.find_fork()
+        state, reason = self._follower.current_state, self._recorder.find_fork(_FORK_CHECK_SECONDS)
         if reason is None and not self._recorder.is_disk_approved:
             reason = self._supervisor.waiting_reason
         if reason is not None or state is None:

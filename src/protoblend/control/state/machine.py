@@ -191,7 +191,8 @@ class ClusterState(Registry, kw_only=True):
 
         Reordered uploads count at every level, because nodes of 0.3.0 disagree about them.
         """
-        rules = self._get_limit_rules()._replace(counts_reordered_uploads=True)
+        if not (rules := self._get_limit_rules()).counts_reordered_uploads:
+            rules = rules._replace(counts_reordered_uploads=True)
         return self.open_round.classify_upload(site_id, sequence, digest, space_key, rules)
 
     def can_define_space(self, site_id: str, definition: SpaceDefinition) -> bool:
