@@ -5,6 +5,7 @@ For an unchanged upload, the same quorum confirms that it holds the earlier payl
 
 import asyncio
 import collections
+import math
 import time
 from collections.abc import Callable
 
@@ -28,7 +29,7 @@ from protoblend.serving.calls import SiteCall
 from protoblend.serving.ipc.payload_buffer import PayloadHandle, PayloadReader
 from protoblend.storage.uploads import PayloadReference, get_upload_segment
 
-_MAX_BATCH_UPLOAD_COUNT = 256
+_MAX_BATCH_UPLOAD_COUNT = 512
 # This many uploads cost far more than their batch, so pacing would only delay them.
 _MAX_PACED_UPLOAD_COUNT = 48
 # A large fleet sends more than that in one interval without any burst, so its limit is higher.
@@ -42,6 +43,10 @@ _BUSY_SPACING_SECONDS = 0.04
 _SPACING_SECONDS_PER_NODE = 0.003
 _MIN_SPACING_SECONDS = 0.008
 _LINEAR_NODE_COUNT = 7
+# A batch costs the cluster as much CPU time as 30 uploads. After one of N uploads, the next waits
+# for this times the square root of N: 18 ms at 1,500 uploads a second, and 60 ms at 5,000. A linear
+# rule would cap the rate of clients that wait for each receipt.
+_SIZE_SPACING_SECONDS = 0.0035
 _TIMER_RESOLUTION_SECONDS = 0.001
 
 
@@ -78,6 +83,7 @@ class UploadBatcher:
         self._queue: collections.deque[PendingUpload] = collections.deque()
         self._in_flight_count = 0
         self._start_time = float("-inf")
+        self._size_spacing_seconds = 0.0
         self._max_paced_count = _MAX_PACED_UPLOAD_COUNT
         self._timer: asyncio.Handle | None = None
 
@@ -103,6 +109,7 @@ class UploadBatcher:
             if batch := self._take_batch():
                 self._in_flight_count += 1
                 self._start_time = time.monotonic()
+                self._size_spacing_seconds = _SIZE_SPACING_SECONDS * math.sqrt(len(batch))
                 spawn_task(self._run_batch(batch))
         # Uploads of disconnected clients must not pile up behind a stalled commit.
         while self._queue and not self._queue[0].call.is_pending:
@@ -118,7 +125,7 @@ class UploadBatcher:
         )
         # A batch of a one-node cluster is cheap.
         if node_count:
-            spacing_seconds = max(spacing_seconds, _MIN_SPACING_SECONDS)
+            spacing_seconds = max(spacing_seconds, _MIN_SPACING_SECONDS, self._size_spacing_seconds)
         if self._in_flight_count >= _BUSY_BATCH_COUNT:
             spacing_seconds = max(spacing_seconds, _BUSY_SPACING_SECONDS)
         if len(self._queue) < self._max_paced_count:
