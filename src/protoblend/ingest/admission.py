@@ -23,10 +23,12 @@ _MAX_QUEUE_DELAY_SECONDS = 0.25
 _MIN_UPLOAD_LIMIT = 48
 _MIN_COMPLETION_COUNT = 8
 _MAX_SOCKET_DELAY_SECONDS = 0.2
+# A burst must not delay uploads until their sites send copies, which they do after 1 s.
+_MAX_BURST_SOCKET_DELAY_SECONDS = 0.5
 # If fewer uploads wait in sockets, other work delays them, and a refusal would save nothing.
 _MIN_SOCKET_UPLOAD_COUNT = 128
 # For each admitted upload. Beyond that, refusals would take the front end's whole time.
-_MAX_SOCKET_REFUSAL_COUNT = 2
+_MAX_SOCKET_REFUSAL_COUNT = 4
 # A site with more commits than the mean during an overload gets this fraction of each delay.
 _FREQUENT_SITE_FRACTION = 0.6
 _MAX_COUNTED_SITE_COUNT = 1 << 16
@@ -79,7 +81,8 @@ class UploadAdmission:
             if self._excess_time is None:
                 self._excess_time = now
             is_burst = now - self._excess_time < _BURST_SECONDS + self._min_latency_seconds
-            if is_burst and not self.is_overloaded:
+            is_urgent = socket_delay_seconds > _MAX_BURST_SOCKET_DELAY_SECONDS
+            if is_burst and not (is_urgent or self.is_overloaded):
                 return
         self._refusal_times.append(now)
         self._refusal_count += 1

@@ -1,7 +1,10 @@
 """Admission control against a simulated server, on a simulated clock."""
 
 import collections
+import heapq
 import math
+import random
+import time
 
 import pytest
 
@@ -77,3 +80,72 @@ def test_a_stall_is_queued_up_to_the_memory_bound():
 
 def test_a_slow_link_is_no_overload():
     assert Server(capacity=5000, latency_seconds=0.8).offer_uploads(1000, 60)[0] == 0
+
+
+class FrontEnd:
+    """Reads uploads from its sockets in order. Each takes 1 ms, and a refusal a quarter of that."""
+
+    def __init__(self, closes_at=math.inf):
+        self.now, self.closes_at = 0.0, closes_at
+        self.admission = UploadAdmission(lambda: self.now)
+        # (time, site) of each commit, each read's delay, and each `Retry-After`.
+        self.commits, self.delays, self.retry_seconds = [], [], []
+
+    def serve_uploads(self, rate, seconds, choose_site=str, is_retried=True):
+        """A refused upload arrives again after its `Retry-After`."""
+        generator = random.Random(0)
+        queue = [(index / rate, choose_site(index)) for index in range(rate * seconds)]
+        while queue:
+            arrival_time, site_id = heapq.heappop(queue)
+            self.now = max(self.now, arrival_time)
+            self.delays.append(self.now - arrival_time)
+            try:
+                self.admission.admit_upload(site_id, self.delays[-1], self.closes_at)
+            except ProblemError as error:
+                self.now += STEP_SECONDS / 4
+                self.retry_seconds.append(error.retry_after_seconds)
+                delay_seconds = error.retry_after_seconds + generator.uniform(0, 0.2)
+                if is_retried:
+                    heapq.heappush(queue, (self.now + delay_seconds, site_id))
+            else:
+                self.now += STEP_SECONDS
+                self.admission.record_commit(site_id, 0.01)
+                self.commits.append((self.now, site_id))
+
+
+def test_retries_and_full_sockets_do_not_collapse_the_throughput():
+    front_end = FrontEnd()
+    front_end.serve_uploads(1500, 10)
+    counts = collections.Counter(int(time) for time, _ in front_end.commits)
+    assert min(counts[second] for second in range(10)) > 600
+    assert len(front_end.commits) == 15_000
+    assert max(front_end.delays) < 0.6
+
+
+def test_uploads_are_committed_even_if_refusals_alone_would_saturate_the_front_end():
+    front_end = FrontEnd()
+    front_end.serve_uploads(10_000, 1, is_retried=False)
+    assert len(front_end.commits) > 450 * front_end.now
+
+
+def test_a_refused_site_can_retry_before_the_close():
+    front_end = FrontEnd(closes_at=time.time() + 5)
+    front_end.serve_uploads(2000, 5, is_retried=False)
+    assert max(front_end.retry_seconds) == 2
+
+
+def test_busy_sites_do_not_displace_the_others():
+    def choose_site(index):
+        return f"busy-{index % 10}" if index % 4 else f"quiet-{index}"
+
+    front_end = FrontEnd()
+    front_end.serve_uploads(2000, 10, choose_site, is_retried=False)
+    sites = [site_id for time, site_id in front_end.commits if 5 <= time < 10]
+    assert sum(site_id.startswith("quiet") for site_id in sites) > 0.99 * 2500
+
+
+def test_a_front_end_that_other_work_delays_refuses_no_upload():
+    front_end = FrontEnd()
+    for index in range(1000):
+        front_end.now += 0.02
+        front_end.admission.admit_upload(str(index), 2.0, math.inf)
