@@ -1,6 +1,9 @@
 """Decodes the headers and the body of an upload."""
 
+import hashlib
 import re
+
+import msgspec
 
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, decode_delta
 from protoblend.protocol.errors import ErrorCode, ProblemError
@@ -21,6 +24,7 @@ from protoblend.serving.ipc.payload_buffer import PayloadHandle
 
 _BASE_UPLOAD_HEADER = BASE_UPLOAD_HEADER.lower().encode()
 _UPLOAD_DIGEST_HEADER = UPLOAD_DIGEST_HEADER.lower().encode()
+_CONTENT_HEADERS = b"content-type", b"content-encoding", _UPLOAD_DIGEST_HEADER
 _HEX_DIGEST = re.compile("[0-9a-fA-F]{64}")
 
 
@@ -51,6 +55,15 @@ def parse_upload_digest(request: Request) -> bytes | None:
             f"{UPLOAD_DIGEST_HEADER} is {text[:80]!r}; expected 64 hexadecimal digits",
         )
     return bytes.fromhex(text)
+
+
+def compute_body_digest(request: Request, expected: messages.ContentRequest) -> bytes:
+    """Return a digest of everything that `decode_request` reads, unless the body is a delta."""
+    headers = map(request.headers.get, _CONTENT_HEADERS)
+    digest = hashlib.sha256(msgspec.msgpack.encode((expected.algorithm_version, *headers)))
+    for chunk in request.chunks:
+        digest.update(chunk)
+    return digest.digest()
 
 
 def decode_request(

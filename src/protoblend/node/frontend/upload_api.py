@@ -63,8 +63,7 @@ class UploadApi:
         if is_open and request.connection.is_trusted and base is None:
             self._read_upload(request, key, messages.ContentRequest(status.algorithm_version, None))
         elif is_open and request.is_body_complete and base and digest:
-            query = messages.PutDigest(round_number, sequence, base, digest)
-            self._send_upload(request, key, query, None)
+            self._send_digest(request, key, base, digest)
         else:
             probe = messages.ProbeUpload(round_number, sequence, base)
             read_upload = functools.partial(self._read_upload, request, key)
@@ -90,21 +89,33 @@ class UploadApi:
                     self._state.run_step, request, self._read_upload, request, key, expected
                 )
                 return
+            request.on_body_progress = None
+            # The state process asks for the content if the upload is not unchanged after all.
+            connection, is_first = request.connection, not request.call_count
+            if is_first and connection.body_digest:
+                if connection.body_digest == upload_content.compute_body_digest(request, expected):
+                    self._send_digest(request, key, None, connection.upload_digest)
+                    return
+                connection.body_digest = b""
             upload, payload, digest = upload_content.decode_request(request, expected)
         except ProblemError as error:
             request.discard_body()
             self.refuse_request(request, site_id, error)
             return
-        request.on_body_progress = None
-        # The state process asks for the content if this guess is wrong.
-        if digest == request.connection.upload_digest and not request.call_count:
-            query = messages.PutDigest(round_number, sequence, None, digest)
-            self._send_upload(request, key, query, None)
+        if is_first and digest == connection.upload_digest:
+            # A site that has repeated an upload will probably repeat it again.
+            connection.body_digest = upload_content.compute_body_digest(request, expected)
+            self._send_digest(request, key, None, digest)
             return
         request.discard_body()
         handle = self.payloads.add_payload(payload)
         content = upload_content.create_content(upload, handle, digest, expected.algorithm_version)
         self._send_upload(request, key, messages.PutUpload(round_number, sequence, content), handle)
+
+    def _send_digest(
+        self, request: Request, key: _UploadKey, base: tuple[int, int] | None, digest: bytes
+    ) -> None:
+        self._send_upload(request, key, messages.PutDigest(key[1], key[2], base, digest), None)
 
     def _send_upload(
         self,
@@ -117,7 +128,8 @@ class UploadApi:
             if isinstance(reply, messages.ContentRequest):
                 self._read_upload(request, key, reply)
                 return
-            request.connection.upload_digest = reply.digest
+            if reply.digest != request.connection.upload_digest:
+                request.connection.upload_digest, request.connection.body_digest = reply.digest, b""
             if reply.is_new:
                 self._admission.record_commit(key[0], time.monotonic() - start_time)
             _send_receipt(request, key, reply)

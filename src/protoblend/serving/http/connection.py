@@ -206,6 +206,7 @@ class HttpConnection(asyncio.Protocol):
         "_transport",
         "_unparsed_size_bytes",
         "_url",
+        "body_digest",
         "is_authenticated",
         "is_draining",
         "is_reusable",
@@ -232,6 +233,8 @@ class HttpConnection(asyncio.Protocol):
         self.is_trusted = False
         # The digest of the last receipt on this connection.
         self.upload_digest = b""
+        # That of a request that decodes to `upload_digest`, or empty. See `compute_body_digest`.
+        self.body_digest = b""
         self.is_draining = False
         # Called when the client reads again, after `is_writing_paused` was true.
         self.on_writable: Callable[[], None] | None = None
