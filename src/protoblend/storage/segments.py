@@ -44,6 +44,7 @@ UNREADABLE_FILE_ERRNOS = (*DAMAGED_FILE_ERRNOS, errno.EIO)
 _REPLACEMENT_SUFFIX = ".replacement"
 # The open round and one old round can each refer to 144 segments.
 _CACHED_INDEX_COUNT = 512
+_VERIFICATION_LOCK = threading.Lock()
 # The limit for the indexes of all older segments together: 320 MB.
 _CACHED_RECORD_COUNT = 16_000_000
 # Bounds the memory of a growing index.
@@ -147,7 +148,7 @@ class SegmentStore:
         """Return those of `digests` that are intact."""
         with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
             prefixes, lock = {digest: get_prefix(digest) for digest in digests}, self._get_lock(key)
-            read = functools.partial(read_records, file.fileno())
+            read = functools.partial(self._read_and_lock, file.fileno())
             # Reads that waited for a stalled append would take every disk thread.
             if lock.locked() and (index := self._indexes.get(key)):
                 records = dict(self._iterate_records(key, read, index, prefixes, bytes))
@@ -157,6 +158,18 @@ class SegmentStore:
                 index = self._load_index(key, file.fileno())
             return dict(self._iterate_records(key, read, index, prefixes, bytes))
         return {}
+
+    def _read_and_lock(self, descriptor: int, locations: list[Location]) -> Iterator[RawRecord]:
+        """Read all records, and yield them while no other thread verifies those of a read.
+
+        Each hash releases the GIL, so two such threads would wake each other for every record.
+        """
+        records = []
+        for record in read_records(descriptor, locations):
+            self._record_progress()
+            records.append(record)
+        with _VERIFICATION_LOCK:
+            yield from records
 
     def confirm_records(
         self, key: SegmentKey, index: SegmentIndex, prefixes: Iterable[int]
