@@ -85,6 +85,16 @@ class SegmentIndex:
     def find_location(self, prefix: int) -> Location | None:
         return next(self.iterate_locations(prefix), None)
 
+    def find_first_locations(self, prefixes: list[int]) -> list[Location]:
+        """Like `find_location` for each prefix that has one, in any order."""
+        if self._unsorted or self.damaged_offsets:
+            return list(filter(None, map(self.find_location, prefixes)))
+        known_prefixes, offsets, sizes = map(np.asarray, self._columns)
+        values = np.array(prefixes, np.uint64)
+        rows = np.searchsorted(known_prefixes, values)
+        rows = rows[rows < np.searchsorted(known_prefixes, values, side="right")]
+        return list(zip(offsets[rows].tolist(), sizes[rows].tolist(), strict=True))
+
     def estimate_offsets(self, prefixes: NDArray[np.uint64]) -> NDArray[np.uint64]:
         """Return a record's offset, or the file's size if it is absent or was added recently."""
         known_prefixes, known_offsets, _ = map(np.asarray, self._columns)

@@ -4,9 +4,11 @@ A record is the magic bytes, a u32 payload size, the payload's SHA-256 and the p
 skips a torn or damaged record and resumes at the next magic bytes, so damage stays local.
 """
 
+import itertools
 import os
 import struct
-from collections.abc import Callable, Iterator, Mapping
+import threading
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from protoblend.protocol.uploads import CANONICAL_MAGICS, MAX_CANONICAL_SIZE_BYTES, compute_digest
 from protoblend.storage.blocks import read_range
@@ -20,6 +22,8 @@ _MAX_OVERLAP_COUNT = 8
 _BLOCK_SIZE_BYTES = 4 << 20
 # Records that are at most this far apart share one read.
 _MAX_GAP_SIZE_BYTES = 128 << 10
+# Each hash releases the GIL, so two verifying threads would wake each other for every record.
+_verification_lock = threading.Lock()
 
 # Payloads by digest.
 Records = Mapping[bytes, bytes]
@@ -27,8 +31,10 @@ Records = Mapping[bytes, bytes]
 Location = tuple[int, int]
 # By digest.
 Locations = dict[bytes, Location]
-# A location, with the unverified header and payload there.
-RawRecord = tuple[Location, bytes, bytes]
+# An offset, the unverified bytes from there on, and the locations within them.
+RawBlock = tuple[int, bytes, list[Location]]
+# A payload's offset, its digest or None if it is damaged, and the payload.
+_VerifiedRecord = tuple[int, bytes | None, memoryview]
 
 
 def encode_records(records: Records, offset: int) -> tuple[list[bytes], Locations]:
@@ -74,41 +80,59 @@ class _BlockReader:
 
 def read_records(
     descriptor: int, locations: list[Location], max_gap_size_bytes: int = _MAX_GAP_SIZE_BYTES
-) -> Iterator[RawRecord]:
+) -> Iterator[RawBlock]:
     groups = _group_locations(locations, max_gap_size_bytes)
-    starts = [group[0][0] - _HEADER.size for group in groups]
-    sizes = [max(map(sum, group)) - start for group, start in zip(groups, starts, strict=True)]
     # The device then works on all ranges at once.
-    for start, size_bytes in zip(starts[1:], sizes[1:], strict=True):
-        os.posix_fadvise(descriptor, start, size_bytes, os.POSIX_FADV_WILLNEED)
-    for group, start, block_size_bytes in zip(groups, starts, sizes, strict=True):
-        block = read_range(descriptor, block_size_bytes, start)
-        for location in group:
-            offset = location[0] - start
-            yield (
-                location,
-                block[offset - _HEADER.size : offset],
-                block[offset : offset + location[1]],
-            )
+    for start, stop, _ in groups[1:]:
+        os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_WILLNEED)
+    for start, stop, group in groups:
+        yield start, read_range(descriptor, stop - start, start), group
 
 
-def verify_record(header: bytes, payload: bytes) -> bytes | None:
-    """Return the record's digest, or None if it is damaged."""
-    digest = compute_digest(payload)
-    return digest if header == _HEADER.pack(RECORD_MAGIC, len(payload), digest) else None
+def verify_records(
+    blocks: Iterable[RawBlock], on_progress: Callable[[], None]
+) -> Iterator[_VerifiedRecord]:
+    """Verify several blocks in each turn at the lock, but keep only a few megabytes in memory."""
+    group: list[RawBlock] = []
+    size_bytes = 0
+    for block in itertools.chain(blocks, [None]):
+        if block is not None:
+            on_progress()
+            group.append(block)
+            size_bytes += len(block[1])
+        if block is None or size_bytes > _BLOCK_SIZE_BYTES:
+            with _verification_lock:
+                records = [record for each in group for record in _verify_block(each)]
+            yield from records
+            group, size_bytes = [], 0
 
 
-def _group_locations(locations: list[Location], max_gap_size_bytes: int) -> list[list[Location]]:
-    groups: list[list[Location]] = []
+def _verify_block(block: RawBlock) -> list[_VerifiedRecord]:
+    start, content, locations = block
+    view, records = memoryview(content), []
+    for offset, size_bytes in locations:
+        position = offset - start
+        digest = compute_digest(payload := view[position : position + size_bytes])
+        header = _HEADER.pack(RECORD_MAGIC, len(payload), digest)
+        is_intact = content.startswith(header, position - _HEADER.size)
+        records.append((offset, digest if is_intact else None, payload))
+    return records
+
+
+def _group_locations(
+    locations: list[Location], max_gap_size_bytes: int
+) -> list[tuple[int, int, list[Location]]]:
+    """Return the start, the stop and the locations of each read."""
+    groups: list[tuple[int, int, list[Location]]] = []
+    start = stop = 0
     for location in sorted(locations):
-        if (
-            groups
-            and location[0] - sum(groups[-1][-1]) <= max_gap_size_bytes
-            and sum(location) - groups[-1][0][0] <= _BLOCK_SIZE_BYTES
-        ):
-            groups[-1].append(location)
+        offset, end = location[0], location[0] + location[1]
+        if groups and offset - stop <= max_gap_size_bytes and end - start <= _BLOCK_SIZE_BYTES:
+            group = groups.pop()[2]
         else:
-            groups.append([location])
+            start, group = offset - _HEADER.size, []
+        group.append(location)
+        groups.append((start, stop := max(stop, end), group))
     return groups
 
 

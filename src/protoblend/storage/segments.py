@@ -24,12 +24,12 @@ from protoblend.storage.index import FileVersion, SegmentIndex, get_prefix
 from protoblend.storage.records import (
     Location,
     Locations,
-    RawRecord,
+    RawBlock,
     Records,
     encode_records,
     read_records,
     scan_records,
-    verify_record,
+    verify_records,
 )
 
 _Identifier = TypeVar("_Identifier")
@@ -44,7 +44,6 @@ UNREADABLE_FILE_ERRNOS = (*DAMAGED_FILE_ERRNOS, errno.EIO)
 _REPLACEMENT_SUFFIX = ".replacement"
 # The open round and one old round can each refer to 144 segments.
 _CACHED_INDEX_COUNT = 512
-_VERIFICATION_LOCK = threading.Lock()
 # The limit for the indexes of all older segments together: 320 MB.
 _CACHED_RECORD_COUNT = 16_000_000
 # Bounds the memory of a growing index.
@@ -148,28 +147,21 @@ class SegmentStore:
         """Return those of `digests` that are intact."""
         with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
             prefixes, lock = {digest: get_prefix(digest) for digest in digests}, self._get_lock(key)
-            read = functools.partial(self._read_and_lock, file.fileno())
+            read = functools.partial(read_records, file.fileno())
+
+            def read_payloads(index: SegmentIndex) -> dict[bytes, bytes]:
+                records = self._iterate_records(key, read, index, prefixes, bytes)
+                return {digest: payload.tobytes() for digest, payload in records}
+
             # Reads that waited for a stalled append would take every disk thread.
             if lock.locked() and (index := self._indexes.get(key)):
-                records = dict(self._iterate_records(key, read, index, prefixes, bytes))
+                records = read_payloads(index)
                 if len(records) == len(prefixes):
                     return records
             with lock:
                 index = self._load_index(key, file.fileno())
-            return dict(self._iterate_records(key, read, index, prefixes, bytes))
+            return read_payloads(index)
         return {}
-
-    def _read_and_lock(self, descriptor: int, locations: list[Location]) -> Iterator[RawRecord]:
-        """Read all records, and yield them while no other thread verifies those of a read.
-
-        Each hash releases the GIL, so two such threads would wake each other for every record.
-        """
-        records = []
-        for record in read_records(descriptor, locations):
-            self._record_progress()
-            records.append(record)
-        with _VERIFICATION_LOCK:
-            yield from records
 
     def confirm_records(
         self, key: SegmentKey, index: SegmentIndex, prefixes: Iterable[int]
@@ -181,7 +173,7 @@ class SegmentStore:
         with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
 
-            def read_device(locations: list[Location]) -> list[RawRecord]:
+            def read_device(locations: list[Location]) -> list[RawBlock]:
                 # Another thread's eviction would discard the pages that this one has requested.
                 with self._get_lock((key, "confirmation")):
                     _evict_page_cache(file.fileno())
@@ -195,22 +187,29 @@ class SegmentStore:
     def _iterate_records(
         self,
         key: SegmentKey,
-        read: Callable[[list[Location]], Iterable[RawRecord]],
+        read: Callable[[list[Location]], Iterable[RawBlock]],
         index: SegmentIndex,
         prefixes: Mapping[_Identifier, int],
         identify: Callable[[bytes], _Identifier],
-    ) -> Iterator[tuple[_Identifier, bytes]]:
+    ) -> Iterator[tuple[_Identifier, memoryview]]:
         """Yield each key of `prefixes` that `identify` gives an intact digest, with its payload."""
-        remaining = {name: index.iterate_locations(prefix) for name, prefix in prefixes.items()}
-        # A later pass tries the next copy of each damaged record.
-        while locations := [found for each in remaining.values() if (found := next(each, None))]:
-            for (offset, _), header, payload in read(locations):
-                self._record_progress()
-                if (digest := verify_record(header, payload)) is None:
+        remaining, tried_offsets = dict(prefixes), set[int]()
+        locations = index.find_first_locations(list(remaining.values()))
+        while locations:
+            for offset, digest, payload in verify_records(read(locations), self._record_progress):
+                if digest is None:
                     index.damaged_offsets.add(offset)
                     self.damaged_keys.add(key)
-                elif remaining.pop(name := identify(digest), None):
+                elif remaining.pop(name := identify(digest), None) is not None:
                     yield name, payload
+            # The next pass tries another copy of each damaged record.
+            if remaining:
+                tried_offsets.update(offset for offset, _ in locations)
+            copies = (
+                (each for each in index.iterate_locations(prefix) if each[0] not in tried_offsets)
+                for prefix in remaining.values()
+            )
+            locations = [found for each in copies if (found := next(each, None))]
 
     def read_range(self, key: SegmentKey, offset: int, size_bytes: int) -> bytes:
         """Return up to `size_bytes` unverified bytes of the file, or none if it is absent."""
