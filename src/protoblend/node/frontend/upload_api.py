@@ -19,6 +19,8 @@ from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.payload_buffer import PayloadBuffer, PayloadHandle
 
 _UPLOADS_PER_EXCHANGE = 32
+# While the sockets' delay is below this, it is measured only at each exchange.
+_SHORT_DELAY_SECONDS = 0.06
 
 # The site, the round and the sequence.
 _UploadKey = tuple[str, int, int]
@@ -32,6 +34,7 @@ class UploadApi:
         self._state = state
         self._admission = admission
         self._upload_counter = itertools.count(1)
+        self._socket_delay_seconds = 0.0
 
     def get_receipt(self, request: Request, site_id: str, *texts: str) -> None:
         self._admission.admit_replay()
@@ -43,14 +46,15 @@ class UploadApi:
         if not (key := self._parse_upload_key(request, site_id, *texts)):
             return
         # Receipts that waited behind new uploads would make admission refuse ever more of them.
-        if next(self._upload_counter) % _UPLOADS_PER_EXCHANGE == 0:
+        if is_exchange_due := next(self._upload_counter) % _UPLOADS_PER_EXCHANGE == 0:
             self._state.channel.exchange_messages()
+        if is_exchange_due or self._socket_delay_seconds > _SHORT_DELAY_SECONDS:
+            self._socket_delay_seconds = request.connection.get_input_age_seconds()
         (_, round_number, sequence), status = key, self._state.status
         if round_number < status.open_round:
             self._admission.admit_replay()
         else:
-            delay_seconds = request.connection.get_input_age_seconds()
-            self._admission.admit_upload(site_id, delay_seconds, status.closes_at)
+            self._admission.admit_upload(site_id, self._socket_delay_seconds, status.closes_at)
         try:
             inputs.validate_body_size(int(request.headers.get(b"content-length", 0)))
             base = upload_content.parse_base_upload(request)
