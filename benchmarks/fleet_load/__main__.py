@@ -64,6 +64,12 @@ def add_traffic_arguments(add):
         default=0,
         help="the fraction of each round but the first that passes before a fleet's uploads",
     )
+    add(
+        "--overlap-seconds",
+        type=float,
+        default=0,
+        help="of the next round's uploads, while the last round's blends are outstanding",
+    )
     add("--changed-fraction", type=float, default=0.03, help="of a fleet's later uploads")
     add("--replay-fraction", type=float, default=0.02, help="duplicates and stale replays")
     add("--dimension", type=int, choices=[256, 512, 1024], default=256)

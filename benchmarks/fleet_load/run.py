@@ -121,6 +121,7 @@ class SiteRun:
             "interval_seconds": arguments.interval,
             "window_start_seconds": start,
             "window_end_seconds": end,
+            "overlap_seconds": arguments.overlap_seconds if is_fleet else 0,
             "uploads_per_site": 0 if is_fleet else arguments.rate * (end - start) / arguments.sites,
             "changed_fraction": {"new": 1, "unchanged": 0}.get(
                 arguments.mode, arguments.changed_fraction

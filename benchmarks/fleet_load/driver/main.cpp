@@ -37,8 +37,8 @@ static void handle_close(uint64_t round, double close_time) {
     if (std::ranges::count(options.reconnect_rounds, std::to_string(round)))
         for (Site& site : sites)
             if (draw_uniform() < options.reconnect_fraction) site.client.drop_connections();
-    if (round < options.last_round) start_round(round + 1, close_time);
-    else has_last_round_closed = true;
+    has_last_round_closed = round == options.last_round;
+    if (!has_last_round_closed || options.overlap_seconds) start_round(round + 1, close_time);
 }
 
 // A site's uploads are evenly spaced over the window, with a random phase.
@@ -52,9 +52,13 @@ static void start_round(uint64_t round, double start_time) {
         double phase = draw_uniform();
         for (int index = 0, count = draw_upload_count(site, round); index < count; index++) {
             double due_time = window_start + (index + phase) / count * window_seconds;
-            loop.call_at(due_time, [=, &site] { site.start_upload(round, index + 1, due_time); });
+            if (has_last_round_closed && due_time > start_time + options.overlap_seconds) break;
+            loop.call_at(due_time, [=, &site] {
+                if (!is_finished) site.start_upload(round, index + 1, due_time);
+            });
         }
     }
+    if (has_last_round_closed) return;
     sites.front().wait_for_round(round, [=] {
         double close_time =
             close_times.emplace(round, start_time + get_options().interval_seconds).first->second;
@@ -67,7 +71,7 @@ static void handle_tick(double due_time) {
     write_record(
         {.kind = Kind::TICK, .value = Connection::established_count, .due_time = due_time});
     if (!is_finished && has_last_round_closed && !Call::pending_count &&
-        std::ranges::none_of(sites, [](Site& site) { return site.receiver.is_waiting(); })) {
+        std::ranges::none_of(sites, [](Site& site) { return site.receiver.is_unfinished(); })) {
         is_finished = true;
         puts("finished");
         fflush(stdout);

@@ -37,6 +37,8 @@ struct Options {
     // Uploads are due within this part of a round, in seconds from its start.
     double window_start_seconds = get_number("window_start_seconds");
     double window_end_seconds = get_number("window_end_seconds");
+    // The next round's uploads go on for at most this long after the last close.
+    double overlap_seconds = get_number("overlap_seconds");
     // If positive, the sites request no blends, and send this many uploads after the first round.
     double uploads_per_site = get_number("uploads_per_site");
     double changed_fraction = get_number("changed_fraction");

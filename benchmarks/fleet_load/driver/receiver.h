@@ -12,6 +12,7 @@ class Receiver {
   public:
     explicit Receiver(Client& client) : client(client) {}
     bool is_waiting() const { return held_round < last_receipt_round; }
+    bool is_unfinished() const { return is_waiting() && held_round < get_options().last_round; }
 
     // Call this with the round of each receipt. `on_blend` runs once a blend that new has arrived.
     void expect_blend(uint64_t round, std::function<void()> on_blend) {
