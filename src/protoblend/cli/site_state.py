@@ -38,6 +38,7 @@ StateOption = Annotated[
 
 
 def label_rows(
+    context: typer.Context,
     state_directory: StateOption,
     input_path: Annotated[
         str | None, typer.Argument(metavar="[LABELS.csv]", help="`-` is standard input.")
@@ -126,9 +127,10 @@ def label_rows(
 
     require_state_directory(state_directory)
     row_zone = parse_time_zone("--row-time-zone", row_time_zone)
-    if (input_path is None) == (current_count is None) or (replace and input_path is None):
-        raise typer.BadParameter("pass either LABELS.csv, or --now COUNT without --replace")
+    if (input_path is None) == (current_count is None):
+        raise typer.BadParameter("pass either LABELS.csv or --now COUNT")
     if input_path is None:
+        _refuse_file_options(context)
         end = time.time()
         periods = [(end - _RECENT_SECONDS, end)]
         periods = convert_to_wall_clock(periods, row_zone or UTC)
@@ -145,7 +147,9 @@ def label_rows(
         ignored_lines=ignored_lines,
         has_decimal_comma=has_decimal_comma,
     )
-    if not in_column and (amount_column or is_cumulative or initial_count or daily_reset):
+    if not in_column and (
+        amount_column or is_cumulative or initial_count is not None or daily_reset
+    ):
         raise ExpectedError(
             "--amount-column, --cumulative, --initial-count and --daily-reset need --in-column"
         )
@@ -177,6 +181,13 @@ def label_rows(
     _submit_labels(state_directory, labels, row_zone)
 
 
+def _refuse_file_options(context: typer.Context) -> None:
+    for option in context.command.params:
+        is_set = context.params[option.name or ""] not in (option.default, ())
+        if is_set and option.opts[0] not in ("--state", "--now", "--row-time-zone"):
+            raise typer.BadParameter(f"{option.opts[0]} applies only to LABELS.csv, not to --now")
+
+
 def _submit_labels(state_directory: Path, labels: "LabelPeriods", row_zone: tzinfo | None) -> None:
     import msgspec
 
@@ -198,8 +209,9 @@ def _submit_labels(state_directory: Path, labels: "LabelPeriods", row_zone: tzin
     )
     if result.label_count and not result.matched_label_count:
         span = result.recorded_span
+        subject = "They span" if labels.source else f"--now labels the last {_RECENT_SECONDS} s,"
         raise ExpectedError(
-            f"no label matched. They span {format_time(labels.periods[0][0])} to "
+            f"no label matched. {subject} {format_time(labels.periods[0][0])} to "
             f"{format_time(labels.periods[-1][1])}, and the site has recorded "
             + (f"rows from {format_time(span[0])} to {format_time(span[1])}" if span else _NO_ROWS)
         )

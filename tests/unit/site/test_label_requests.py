@@ -177,7 +177,7 @@ async def test_requests_of_local_times_have_no_offset(create_site, tmp_path):
 async def test_now_labels_the_last_minute(create_site, tmp_path):
     site = create_site()
     result = await call_cli("label", "--now", 3, "--state", tmp_path, expected_status=1)
-    assert "no label matched" in result.stderr
+    assert "no label matched. --now labels the last 60 s" in result.stderr
     rows = draw_features([7] * 5 + [3] * 5, 0, 8)
     site.add_unlabelled_rows(rows, time.time() + np.r_[-100:-65:7, -10:0:2])
     for count in (4, 3):
@@ -186,12 +186,28 @@ async def test_now_labels_the_last_minute(create_site, tmp_path):
     assert (features.tolist(), labels.tolist()) == (rows[5:].tolist(), [3] * 5)
 
 
-@pytest.mark.parametrize(
-    "arguments", [[], ["a.csv", "--now", 1], ["--now", 21], ["--now", 1, "--replace"]]
-)
+@pytest.mark.parametrize("arguments", [[], ["a.csv", "--now", 1], ["--now", 21]])
 def test_label_needs_either_a_file_or_a_count(tmp_path, arguments):
     result = run_cli("site", "label", "--state", tmp_path, *arguments, expected_status=2)
     assert "--now" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["--replace"],
+        ["--max-hold", 600],
+        ["--label-column", "people"],
+        ["--time-zone", "UTC"],
+        ["--where", "room=a"],
+        ["--initial-count", 0],
+        ["--daily-reset", "03:00"],
+    ],
+)
+async def test_now_refuses_the_options_of_a_file(tmp_path, arguments):
+    result = await call_cli("label", "--now", 1, "--state", tmp_path, *arguments, expected_status=2)
+    assert f"{arguments[0]} applies only to LABELS.csv" in result.stderr
+    assert list(tmp_path.iterdir()) == []
 
 
 def test_query_without_an_answer_is_withdrawn(tmp_path, monkeypatch):
