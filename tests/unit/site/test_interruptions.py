@@ -22,7 +22,7 @@ from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN
 from tests.support.onnx_models import build_model
-from tests.support.promises import check_promise
+from tests.support.promises import BrokenPromiseError, check_promise
 
 START_TIME = 1_800_000_000
 LABELS = np.repeat([0, 3, 6], 10)
@@ -189,6 +189,28 @@ async def test_running_site_syncs_its_rows(create_site, tmp_path, monkeypatch, i
     (tmp_path / "interrupted/rows.bin").write_bytes(synced_contents[directory / "rows.bin"])
     site = create_site(encoder=ENCODER, state_directory=tmp_path / "interrupted")
     assert site.add_labels(TIMES[:1], [3]).changed_sample_count == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="power_loss_drops_recent_rows: recorded rows are synced at most every 30 s",
+)
+@pytest.mark.usefixtures("disable_periodic_sync")
+async def test_rows_from_before_a_power_loss_take_labels(
+    cluster, create_site, tmp_path, copy_synced_files
+):
+    with create_site(encoder=ENCODER, state_directory=tmp_path / "closed") as site:
+        site.add_unlabelled_rows(create_amplitudes(has_zero=False), TIMES)
+        copy_synced_files(tmp_path / "closed", tmp_path / "interrupted")
+    sample_counts = {}
+    for name in ("closed", "interrupted"):
+        site = create_site(encoder=ENCODER, state_directory=tmp_path / name)
+        label_rows(site)
+        sample_counts[name] = await count_published_samples(cluster, site)
+    assert sample_counts["closed"] == 27
+    with check_promise():
+        assert sample_counts["interrupted"] == 27
 
 
 async def test_rows_are_synced_every_30_seconds_while_they_arrive(monkeypatch):
