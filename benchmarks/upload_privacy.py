@@ -10,7 +10,6 @@ import argparse
 import itertools
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
-from unittest import mock
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,6 +39,17 @@ class ProjectionEncoder:
         return features @ self.weights
 
 
+class QuadraticEncoder(ProjectionEncoder):
+    """Not affine, so the site masks its embeddings. They still decode linearly."""
+
+    def __init__(self, weights: Floats) -> None:
+        super().__init__(weights)
+        self.feature_count //= 2
+
+    def encode(self, features: NDArray[np.float32]) -> Floats:
+        return super().encode(np.hstack([features, np.square(features) / 4]))
+
+
 SIGNALS = {
     "64 floats": Signal(np.eye(64)),
     "32 integers": Signal(10 * np.eye(32), step=1),
@@ -47,6 +57,7 @@ SIGNALS = {
     "common factor": Signal(np.ones((1, 100)), noise_scale=0.3),
     "common factor of integers": Signal(np.full((1, 24), 10.0), noise_scale=3, step=1),
     "8 floats in 512": Signal(np.eye(8)),
+    "8 floats in 512, quadratic": Signal(np.eye(8)),
 }
 
 
@@ -119,6 +130,9 @@ def measure_error(history: History, signal_name: str, seeds: Sequence[int]) -> f
         if signal_name.endswith("512"):
             encoder = ProjectionEncoder(random.normal(size=(feature_count, 512)))
             decoding = np.linalg.pinv(encoder.weights) @ decoding
+        elif signal_name.endswith("quadratic"):
+            encoder = QuadraticEncoder(random.normal(size=(2 * feature_count, 512)))
+            decoding = np.linalg.pinv(encoder.weights)[:, :feature_count] @ decoding
         uploads = [*observe_uploads(history, rows, encoder, seed)]
         if len(uploads) < history.row_count:
             # The site recognizes the replay, and publishes nothing new.
@@ -129,38 +143,19 @@ def measure_error(history: History, signal_name: str, seeds: Sequence[int]) -> f
     return float(np.sqrt(np.mean(errors, axis=0).min()))
 
 
-def measure_identification(
-    values: Sequence[float], feature_count: int, upload_count: int, trial_count: int
-) -> tuple[float, float]:
-    """Return how often uploads of one block from new states identify it, and its exact mean does.
+def measure_identification(values: Sequence[float], encoder: FeatureEncoder) -> tuple[float, float]:
+    """Return how often the upload of a block of rows of `values` identifies it, and its mean does.
 
-    The observer tries every block of rows of `values`, and knows the mean and variance of its
-    uploads. The prototype's noise has no effect on that mean.
+    The observer tries every block. Each has one upload, so further deletions do not help.
     """
-
-    def build_prototype(block: Floats) -> Floats:
-        model = SiteModel(create_encoder(feature_count), noise_secret=random.bytes(16))
+    rows = itertools.product(values, repeat=encoder.feature_count)
+    blocks, prototypes = np.array([*itertools.combinations(rows, 3)], np.float64), set()
+    for block in blocks:
+        model = SiteModel(encoder)
         model.add_samples(block, [1] * 3)
-        return model.build_upload().get_prototypes()[0].astype(np.float64)
-
-    random = np.random.default_rng(0)
-    rows = itertools.product(values, repeat=feature_count)
-    blocks = np.array([*itertools.combinations(rows, 3)], np.float64)
-    moments = []
-    for draw in 0.0, 1.0:
-        with mock.patch("protoblend.site.samples.masking._draw_normal_noise", return_value=draw):
-            moments.append(np.array([build_prototype(block) for block in blocks]))
-    means, scales = moments[0], np.abs(moments[1] - moments[0]) + 1e-9
-    sums = (blocks.sum(axis=1) / np.ptp(values)).round(4)
-    rates = []
-    for index in random.choice(len(blocks), trial_count):
-        uploads = np.array([build_prototype(blocks[index]) for _ in range(upload_count)])
-        squares = np.square(uploads.mean(axis=0) - means) + uploads.var(axis=0)
-        costs = (squares / scales**2 / 2 + np.log(scales)).sum(axis=1)
-        is_best, has_sum = costs < costs.min() + 1e-4, (sums == sums[index]).all(axis=1)
-        rates.append([is_best[index] / is_best.sum(), 1 / has_sum.sum()])
-    rate, exact_rate = np.mean(rates, axis=0)
-    return float(rate), float(exact_rate)
+        prototypes.add(model.build_upload().prototypes)
+    sums = np.unique((blocks.sum(axis=1) / np.ptp(values)).round(4), axis=0)
+    return len(prototypes) / len(blocks), len(sums) / len(blocks)
 
 
 def main() -> None:
@@ -170,10 +165,12 @@ def main() -> None:
     parser.add_argument("--guess", action="store_true", help="try every block of few values")
     options = parser.parse_args()
     if options.guess:
-        for value_count, feature_count in (2, 4), (3, 3), (4, 2), (6, 2):
-            values = range(1, 1 + value_count)
-            rate, exact_rate = measure_identification(values, feature_count, 40, 60)
-            print(f"{feature_count} of {value_count} values: {rate:.0%}, exact {exact_rate:.0%}")
+        for value_count, feature_count in (2, 4), (3, 2), (3, 3), (4, 2), (6, 2), (16, 1):
+            for step in 1, 0.371, 1 / 255:
+                values = step * np.arange(1, 1 + value_count)
+                rates = measure_identification(values, create_encoder(feature_count))
+                print(f"{feature_count} of {value_count} values, step {step:.3g}: ", end="")
+                print("{:.1%}, exact {:.1%}".format(*rates))
         return
     seeds = range(options.seeds)
     print(f"| | {' | '.join(SIGNALS)} |\n{'|---' * (len(SIGNALS) + 1)}|")

@@ -76,7 +76,7 @@ class SiteRunner:
 
     def train_model(self, site: SiteData) -> SiteModel:
         """Return the site's model before its first upload."""
-        model = SiteModel(self.encoder, noise_secret=b"evaluation")
+        model = SiteModel(self.encoder)
         model.add_samples(site.train_features, site.train_labels, site.train_times)
         history = (
             site.test_features[:0] if site.unlabelled_features is None else site.unlabelled_features

@@ -68,8 +68,7 @@ class SiteModel:
     In mode `sharing` the site counts with its blends, as far as its own data support them. In mode
     `shadow` it reports what they would gain, but counts without them. In mode `none` it ignores
     blends and uploads only tags. No count exceeds `capacity`. Without `shares_unlabelled_mean`,
-    uploads leave out the mean of the unlabelled rows. `noise_secret` replaces the random seed of
-    the noise on rows with few digits, so that an experiment can be repeated.
+    uploads leave out the mean of the unlabelled rows.
     """
 
     def __init__(
@@ -80,11 +79,10 @@ class SiteModel:
         capacity: int | None = None,
         shares_unlabelled_mean: bool = True,
         parameters: Parameters | None = None,
-        noise_secret: bytes = b"",
     ) -> None:
         self._state = ModelState(
             encoder,
-            SampleStore.create_empty(encoder.feature_count, noise_secret),
+            SampleStore.create_empty(encoder.feature_count),
             UnlabelledRows.create_empty(encoder.feature_count),
             shares_unlabelled_mean=shares_unlabelled_mean,
             parameters=parameters or Parameters(),

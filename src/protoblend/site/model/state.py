@@ -212,12 +212,9 @@ def _export_header(state: ModelState) -> Arrays:
 
 def _export_lengths(window: SampleStore) -> Arrays:
     lengths = len(window.samples), window.log.length, window.block_log.length
-    counts = window.added_count, window.correction_count, window.reset_count
+    counts = window.added_count, window.correction_count
     arrays: Arrays = {"vacancies": window.vacancies} if len(window.vacancies) else {}
-    return arrays | {
-        "lengths": np.array([*lengths, *counts, *window.last_run], np.int64),
-        "secret": np.frombuffer(window.secret, np.uint8),
-    }
+    return arrays | {"lengths": np.array([*lengths, *counts, *window.last_run], np.int64)}
 
 
 def _import_window(arrays: Arrays, feature_count: int) -> SampleStore:
@@ -238,10 +235,9 @@ def _import_window(arrays: Arrays, feature_count: int) -> SampleStore:
     labels = np.concatenate([samples["label"], samples["queue"], vacancies[:, -1]])
     if not np.isin(labels, range(CLASS_COUNT)).all():
         raise ValueError("the samples have invalid labels")
-    added_count, correction_count, reset_count, *run = lengths[3:]
+    added_count, correction_count, *run = lengths[3:]
     logs = LabelLog().append_entries(entries), LabelLog().append_entries(block_entries)
-    secret, counts = arrays["secret"].tobytes(), (added_count, correction_count)
-    return SampleStore(samples, *logs, vacancies, secret, *counts, RowRun(*run), reset_count)
+    return SampleStore(samples, *logs, vacancies, added_count, correction_count, RowRun(*run))
 
 
 def _export_stream(state: ModelState) -> Arrays:

@@ -77,11 +77,6 @@ def find_coarse_rows(rows: NDArray[np.float32]) -> Booleans:
     return np.asarray((is_rounded & (np.abs(rows) < _MAX_COARSE_VALUE)).all(axis=1))
 
 
-def find_guessable_rows(rows: NDArray[np.float32]) -> Booleans:
-    """Mark the rows whose values an observer could enumerate, so that they keep no secret."""
-    return np.asarray(find_coarse_rows(rows) | (rows == np.rint(rows)).all(axis=1))
-
-
 def _encode_rows(rows: NDArray[np.float32]) -> Iterable[bytes]:
     # Adding zero turns -0.0 into 0.0.
     return (row.tobytes() for row in rows + np.float32(0))

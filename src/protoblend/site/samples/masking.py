@@ -1,18 +1,20 @@
-"""The noise of a prototype, which hides a sample that is published in more than one block.
+"""Masks the sum of a class's samples, which hides a sample that is published in several blocks.
 
-A site cannot recognize every sample that returns, so no term relies on a sample's key or time:
+The result is a function of the blocks' rows alone, so repeating an upload reveals nothing new.
+That function is piecewise constant, so neither does repeating it with other last digits. Its values
+lie on a grid, which bounds how many blocks an observer can tell apart by trying all of them.
 
-    term        seed                         an observer cannot remove it by
-    row         the row's values             deletions, replays or other blocks
-    weights     the noise of a block's rows  averaging over correlated features
-    rounding    none                         averaging over other roundings of the rows
-    prototype   the secret and all samples   guessing the rows, or subtracting uploads
+    step      an observer cannot remove it by
+    noise     publishing a row in many different blocks
+    weights   averaging over correlated features
+    rounding  computing the other two for a guess, or subtracting uploads
 
-Variances are relative to that of the rows of a block. See journal/upload-masking.md.
+Variances are relative to that of the rows of a block. See journal/deterministic-masking.md.
 """
 
+import functools
 import hashlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -23,87 +25,110 @@ from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE, NORMAL_NOISE
 # By noise level.
 _ROW_VARIANCES = (0.0, 1 / 4, 2.0)
 # One row of a block gives up this weight, and all three share it.
-_MOVED_WEIGHT = 0.75
-# For each ordered pair of equal samples in a block, whose mean would otherwise show their row.
-_REPEAT_VARIANCE = 1.5
-# For each sample. It grows with each reset after `_FREE_RESET_COUNT`.
-_PROTOTYPE_VARIANCE, _FREE_RESET_COUNT = 1 / 8, 3
-# The sum is rounded to a step of 1 to 2 times this many standard deviations of the rows.
-_GRID_SCALE = 0.9
-# In steps. Jitter would move a sum of integers on a boundary to both sides, and so show it.
-_GRID_OFFSET = 1 / 7
+_MOVED_WEIGHT = 0.9
+# The rounding error of a sum has these variances: for each sample, for each ordered pair of equal
+# samples in a block, whose mean would otherwise show their row, and once.
+_SAMPLE_VARIANCE, _REPEAT_VARIANCE, _BASE_VARIANCE = 1 / 16, 1.5, 3 / 4
+# A row's noise is the cosine of a random combination of the sines of this many projections.
+_PROJECTION_COUNT = 64
+# In radians per standard deviation. A projection has 1 to `2**_OCTAVE_COUNT` times that frequency.
+_MIN_FREQUENCY, _OCTAVE_COUNT = 8, 3
+# The standard deviation of a combination, in radians. Its cosine then has a mean below 0.01.
+_PHASE_DEVIATION = np.pi
+# In standard deviations. A larger constant feature would leave a phase no digits for the others.
+_MAX_VALUE = 1e6
 # The share of a row's noise with which a custom encoder's response is measured.
 _PROBE_SCALE = 1 / 16
-# The sum of this many uniform values is nearly normal, and so has no edge that excludes a guess.
-_UNIFORM_TERM_COUNT = 12
-# Multiplied by this, a uniform int16 has a variance of 1.
-_UNIT_SCALE = 3**0.5 / 2**15
 
 
 class Blocks(NamedTuple):
-    """The whole blocks of one class. Each has `BLOCK_SIZE` rows, in an order that is stable."""
+    """The whole blocks of one class. Each has `BLOCK_SIZE` distinct rows."""
 
     # [block, row, feature]
     rows: Floats
     # [block, row]
-    digests: Integers
     sample_counts: Integers
     # [block]
     noise_levels: Integers
 
 
 def mask_sum(
-    exact_sum: Floats,
-    blocks: Blocks,
-    encode: Callable[[Floats], Floats] | None,
-    site_rows: Rows,
-    secret: bytes,
-    reset_count: int,
+    exact_sum: Floats, blocks: Blocks, encode: Callable[[Floats], Floats] | None, site_rows: Rows
 ) -> Floats:
-    """Return `exact_sum` of the samples with noise. `site_rows` has those of all classes.
+    """Return the masked `exact_sum` of the samples. `site_rows` has those of all classes.
 
     With `encode`, `exact_sum` and `site_rows` are embeddings. `blocks` always has features.
     """
-    rows, digests, sample_counts, levels = blocks
+    rows, sample_counts, levels = blocks
+    if not (is_masked := levels != NO_NOISE).any():
+        return exact_sum
+    feature_count, variances = rows.shape[2], rows.var(axis=1, ddof=1)
     # A repeated row counts once, so that a frequent row's noise cannot dominate the prototype.
-    noise = _draw_row_noise(b"row", digests, rows.shape[2])
-    # A row of zeros is often in most blocks, and would move all of them to the same side.
-    directions = noise.sum(axis=1, where=rows.any(axis=2, keepdims=True))
+    noise = _compute_row_noise(blocks, variances, len(exact_sum) if encode else 0)
+    noise, embedding_noise = noise[..., :feature_count], noise[..., feature_count:]
     # Other weights for a block that an earlier version published would split it, and so would
     # weights that depend on the encoder.
-    variances = rows.var(axis=1, ddof=1)
-    weights = _choose_weights(rows, variances, directions) * (levels == NORMAL_NOISE)[:, None]
+    weights = _choose_weights(rows, variances, noise.sum(axis=1))
+    weights *= ((levels == NORMAL_NOISE) * np.sqrt(sample_counts.mean(axis=1)))[:, None]
     noise *= np.sqrt(variances)[:, None]
     if encode:
-        rows, noise = _encode_noise(rows, noise, digests, encode)
+        rows, noise = _encode_noise(rows, noise, embedding_noise, encode)
         variances = rows.var(axis=1, ddof=1)
-    feature_count = rows.shape[2]
     noise *= np.sqrt(np.take(_ROW_VARIANCES, levels))[:, None, None]
     # The weights apply to the noisy rows, so that several cannot separate a row from its noise.
-    total = noise.sum(axis=(0, 1)) + np.einsum("br,brf->f", weights, rows + noise)
+    total = exact_sum + noise.sum(axis=(0, 1)) + np.einsum("br,brf->f", weights, rows + noise)
 
-    pair_counts = (sample_counts * (sample_counts - 1)).sum(axis=1)
-    contents, has_pair = np.hstack([digests, sample_counts]), pair_counts > 0
-    seeds = (b"repeats" + secret + content.tobytes() for content in contents[has_pair])
-    scales = np.sqrt(_REPEAT_VARIANCE * pair_counts[has_pair, None] * variances[has_pair])
-    total += (scales * _draw_noise(seeds, feature_count)).sum(axis=0)
-
-    sizes = sample_counts.sum(axis=1) * (levels != NO_NOISE)
-    if not sizes.any():
-        return np.asarray(exact_sum + total)
-    sum_variances = (sizes[:, None] * variances).sum(axis=0)
     is_constant = (rows == rows[:, :1]).all(axis=(0, 1))
     steps = _estimate_steps(rows[0, 0], is_constant, variances.mean(axis=0), site_rows)
     # As if one row of one block differed by a step.
-    sum_variances[is_constant] = np.square(steps)
-    factor = _PROTOTYPE_VARIANCE * max(1, 1 + reset_count - _FREE_RESET_COUNT)
-    scales = np.sqrt(factor * sum_variances)
-    # The seed has the scales, because one noise at two scales could be solved for.
-    seed = hashlib.sha256(secret + contents.tobytes() + scales.astype("<f4").tobytes()).digest()
-    total += scales * _draw_normal_noise(seed, feature_count)
-    total += round_sum(exact_sum, np.sqrt(variances[sizes > 0].mean(axis=0)))
-    # Peers recognize magnitudes by their sign, also if many subcarriers are always 0.
-    return np.asarray(np.where(is_constant & (exact_sum == 0), np.abs(total), total))
+    variances[is_masked.argmax(), is_constant] = np.square(steps) / BLOCK_SIZE
+    factors = sample_counts * (_SAMPLE_VARIANCE + _REPEAT_VARIANCE * (sample_counts - 1))
+    factors = factors.sum(axis=1) + _BASE_VARIANCE / is_masked.sum()
+    return _round_sum(total, factors[is_masked] @ variances[is_masked])
+
+
+def _round_sum(total: Floats, error_variances: Floats) -> Floats:
+    """Round to multiples of a power of two. Such grids are nested, so they add no outcomes."""
+    # A step `s` gives errors of the variance `s**2 / 12`. This is the nearest power of two.
+    steps = np.ldexp(1.0, np.frexp(np.sqrt(6 * error_variances))[1])
+    return np.asarray(np.where(error_variances > 0, steps * np.rint(total / steps), total))
+
+
+def _compute_row_noise(blocks: Blocks, variances: Floats, extra_count: int) -> Floats:
+    """Return values of variance 1 for each feature of each row, and `extra_count` more.
+
+    They are a smooth function of the row that is uncorrelated between the rows of a block. It
+    depends only on the block's repeats and rough spread, so a row has the same noise in most.
+    """
+    rows = blocks.rows
+    # With a median, a large feature of few values cannot give many rows the same noise.
+    counts = np.count_nonzero(variances, axis=1)
+    medians = np.sort(variances)[np.arange(len(rows)), -(counts // 2 + 1)]
+    exponents = np.frexp(np.sqrt(counts * medians))[1]
+    scales = np.ldexp(1.0, (exponents - 1) // _OCTAVE_COUNT * _OCTAVE_COUNT)[:, None, None]
+    points = (rows / scales).clip(-_MAX_VALUE, _MAX_VALUE)
+    # The blocks of frequent rows vary in their repeats, so their noise leaves little bias.
+    points += np.einsum("br,brf->bf", blocks.sample_counts - 1, points + 1)[:, None]
+    projections, combinations, offsets = _create_basis(rows.shape[2], rows.shape[2] + extra_count)
+    # A single cosine would give all rows of integers the same noise if its period divided 1.
+    phases = np.sin(_MIN_FREQUENCY * np.concatenate(points) @ projections) @ combinations
+    return np.asarray(np.sqrt(2) * np.cos(phases + offsets).reshape(*rows.shape[:2], -1))
+
+
+@functools.lru_cache(maxsize=1)
+def _create_basis(feature_count: int, output_count: int) -> tuple[Floats, Floats, Floats]:
+    """A feature's coefficients do not depend on the number of later features or outputs."""
+    # `numpy.random` may change its values between versions, and takes 3 MB to import.
+    content = hashlib.shake_128(b"basis").digest(2 * output_count * (2 * _PROJECTION_COUNT + 1))
+    # Uniform, with a variance of 1.
+    values = np.frombuffer(content, "<i2").reshape(output_count, -1) * (np.sqrt(3) / 2**15)
+    projections = values[:feature_count, :_PROJECTION_COUNT]
+    combinations = values[:, _PROJECTION_COUNT:-1].T * _PHASE_DEVIATION
+    return (
+        projections,
+        combinations * np.sqrt(2 / _PROJECTION_COUNT),
+        values[:, -1] * np.pi / np.sqrt(3),
+    )
 
 
 def _choose_weights(rows: Floats, variances: Floats, directions: Floats) -> Floats:
@@ -126,7 +151,7 @@ def _choose_weights(rows: Floats, variances: Floats, directions: Floats) -> Floa
 
 
 def _encode_noise(
-    rows: Floats, noise: Floats, digests: Integers, encode: Callable[[Floats], Floats]
+    rows: Floats, noise: Floats, independent: Floats, encode: Callable[[Floats], Floats]
 ) -> tuple[Floats, Floats]:
     """Return the embeddings of `rows`, and noise with their variance.
 
@@ -135,7 +160,7 @@ def _encode_noise(
     """
     embeddings = encode(rows)
     variances = embeddings.var(axis=1, ddof=1, keepdims=True)
-    independent = np.sqrt(variances) * _draw_row_noise(b"embedding", digests, variances.shape[2])
+    independent = np.sqrt(variances) * independent
     # No feature changes its sign or leaves 0, as a logarithm or square root may require.
     limits = np.abs(rows) / 2
     responses = encode(rows + np.clip(_PROBE_SCALE * noise, -limits, limits)) - embeddings
@@ -143,13 +168,6 @@ def _encode_noise(
     squares = np.square(responses).sum(axis=2, keepdims=True)
     responses *= np.sqrt(variances.sum(axis=2, keepdims=True) / np.where(squares, squares, np.inf))
     return embeddings, np.where(squares, (independent + responses) / np.sqrt(2), independent)
-
-
-def round_sum(exact_sum: Floats, spreads: Floats) -> Floats:
-    """Round to a power of two near `spreads`, which another rounding of the rows seldom changes."""
-    steps = np.ldexp(1.0, np.frexp(_GRID_SCALE * spreads)[1])
-    rounded = steps * (np.rint(exact_sum / steps - _GRID_OFFSET) + _GRID_OFFSET)
-    return np.asarray(np.where(spreads > 0, rounded, exact_sum))
 
 
 def _estimate_steps(
@@ -164,26 +182,10 @@ def _estimate_steps(
     distances = np.abs(site_rows[:, is_constant] - values)
     steps = distances.min(axis=0, where=distances > 0, initial=np.inf)
     if is_constant.all():
-        # The replacement of a guessable block may have three equal rows.
+        # An encoder may give distinct rows the same embedding.
         spread = steps.max(where=np.isfinite(steps), initial=0)
     else:
         spread = 2 * np.sqrt(np.median(variances[~is_constant]))
     guesses = np.where(values == 0, spread, np.minimum(np.abs(values), spread))
     steps = np.where(np.isfinite(steps), steps, guesses)
     return np.asarray(np.ldexp(0.5, np.frexp(steps)[1]) * (steps > 0))
-
-
-def _draw_row_noise(domain: bytes, digests: Integers, count: int) -> Floats:
-    seeds = (b"%s %d" % (domain, digest) for digest in digests.flat)
-    return _draw_noise(seeds, count).reshape(*digests.shape, count)
-
-
-def _draw_normal_noise(seed: bytes, count: int) -> Floats:
-    terms = _draw_noise([seed], _UNIFORM_TERM_COUNT * count).reshape(-1, count)
-    return np.asarray(terms.sum(axis=0) / np.sqrt(_UNIFORM_TERM_COUNT))
-
-
-def _draw_noise(seeds: Iterable[bytes], count: int) -> Floats:
-    """Return `count` uniform values with a variance of 1 for each seed."""
-    random_bytes = b"".join(hashlib.shake_128(seed).digest(2 * count) for seed in seeds)
-    return np.asarray(_UNIT_SCALE * np.frombuffer(random_bytes, "<i2").reshape(-1, count))

@@ -1,7 +1,6 @@
 """The prototypes that a site publishes: each class's mean over its complete blocks, with noise."""
 
 import functools
-from collections.abc import Callable
 from typing import cast
 
 import numpy as np
@@ -9,10 +8,12 @@ from numpy.typing import NDArray
 
 from protoblend.site.arrays import Booleans, ClassMeans, Floats, Rows, find_finite_rows
 from protoblend.site.encoder import Encoder, FeatureEncoder
-from protoblend.site.samples.block_log import BLOCK_SIZE, Memberships
-from protoblend.site.samples.guessable_blocks import replace_guessable_blocks
+from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE, Memberships
 from protoblend.site.samples.masking import Blocks, mask_sum
 from protoblend.site.samples.store import SampleStore
+
+# Relative to the spread of the embeddings. It allows for the rounding errors of float32.
+_MAX_AFFINE_ERROR = 1e-3
 
 
 def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMeans:
@@ -20,20 +21,38 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
     classes = _encode_classes(store, encoder)
     if not classes:
         return ClassMeans(np.empty(0, np.int64), np.empty(0), np.empty((0, encoder.dimension)))
-    site_rows = cast(Rows, np.concatenate([rows for rows, _ in classes.values()]))
+    site_features = store.samples["features"][store.find_published_samples()]
     counts, means = [], []
     for rows, is_member in classes.values():
-        blocks = _group_rows(store.samples[is_member], store.memberships.select(is_member))
-        encode = None if isinstance(encoder, Encoder) else functools.partial(_encode_rows, encoder)
-        blocks = _hide_guessable_blocks(blocks, encode)
-        total = rows.sum(axis=0, dtype=np.float64)
-        total = mask_sum(total, blocks, encode, site_rows, store.secret, store.reset_count)
-        mean = total / len(rows)
+        samples = store.samples[is_member]
+        blocks = _group_rows(samples, store.memberships.select(is_member))
+        total = samples["features"].sum(axis=0, dtype=np.float64)
+        # An affine map commutes with the mean. A mask on its output could be projected away.
+        mean = mask_sum(total, blocks, None, site_features) / len(rows)
+        if isinstance(encoder, Encoder):
+            mean = mean @ encoder.weights + encoder.bias
+        elif (blocks.noise_levels == NO_NOISE).all():
+            # An earlier version has published this prototype.
+            mean = rows.mean(axis=0, dtype=np.float64)
+        elif (embedding := _encode_mean(encoder, total / len(rows), mean, rows)) is not None:
+            mean = embedding
+        else:
+            site_rows = cast(Rows, np.concatenate([others for others, _ in classes.values()]))
+            total, encode = rows.sum(0, np.float64), functools.partial(_encode_rows, encoder)
+            mean = mask_sum(total, blocks, encode, site_rows) / len(rows)
         counts.append(len(rows))
-        means.append(
-            mean @ encoder.weights + encoder.bias if isinstance(encoder, Encoder) else mean
-        )
+        means.append(mean)
     return ClassMeans(np.array([*classes], np.int64), np.array(counts, np.float64), np.array(means))
+
+
+def _encode_mean(
+    encoder: FeatureEncoder, exact_mean: Floats, masked_mean: Floats, embeddings: Rows
+) -> Floats | None:
+    """Return the embedding of `masked_mean`, if `encoder` commutes with the class's mean."""
+    exact, masked = _encode_rows(encoder, np.array([[exact_mean, masked_mean]]))[0]
+    error = np.linalg.norm(exact - embeddings.mean(axis=0, dtype=np.float64))
+    max_error = _MAX_AFFINE_ERROR * np.linalg.norm(embeddings.std(axis=0, dtype=np.float64))
+    return masked if error <= max_error and np.isfinite(masked).all() else None
 
 
 def _encode_classes(
@@ -43,7 +62,6 @@ def _encode_classes(
     samples, is_published, classes = store.samples, store.find_published_samples(), {}
     for label in np.unique(samples["label"][is_published]).tolist():
         is_member = is_published & (samples["label"] == label)
-        # An affine map commutes with the mean. Noise in its output could be projected away.
         rows = samples["features"][is_member]
         if not isinstance(encoder, Encoder):
             rows, blocks = encoder.encode(rows), store.memberships.blocks[is_member]
@@ -65,15 +83,6 @@ def _encode_rows(encoder: FeatureEncoder, rows: Floats) -> Floats:
     return np.asarray(embeddings, np.float64).reshape(*rows.shape[:2], -1)
 
 
-def _hide_guessable_blocks(blocks: Blocks, encode: Callable[[Floats], Floats] | None) -> Blocks:
-    rows, digests = replace_guessable_blocks(blocks.rows, blocks.digests, blocks.sample_counts)
-    indices = np.flatnonzero(digests[:, 0] != blocks.digests[:, 0])
-    if encode and len(indices):
-        refused = indices[~np.isfinite(encode(rows[indices])).all(axis=(1, 2))]
-        rows[refused] = blocks.rows[refused]
-    return blocks._replace(rows=rows, digests=digests)
-
-
 def _group_rows(samples: NDArray[np.void], memberships: Memberships) -> Blocks:
     """`samples` are whole blocks, and one sample stands for each row number of a block."""
     row_ids = memberships.blocks * BLOCK_SIZE + memberships.row_numbers
@@ -81,8 +90,6 @@ def _group_rows(samples: NDArray[np.void], memberships: Memberships) -> Blocks:
     starts = np.flatnonzero(np.diff(row_ids[order], prepend=-1))
     indices = order[starts].reshape(-1, BLOCK_SIZE)
     counts = np.diff(starts, append=len(order)).reshape(-1, BLOCK_SIZE)
-    ranks = samples["digest"][indices].argsort(axis=1, kind="stable")
-    indices, counts = np.take_along_axis(indices, ranks, 1), np.take_along_axis(counts, ranks, 1)
     levels = memberships.noise_levels[indices[:, 0]]
     rows = samples["features"][indices].astype(np.float64)
-    return Blocks(rows, samples["digest"][indices], counts, levels)
+    return Blocks(rows, counts, levels)

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import math
-import secrets
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
@@ -37,7 +36,6 @@ from protoblend.site.samples.keys import (
     compute_member_keys,
     compute_released_keys,
     find_coarse_rows,
-    find_guessable_rows,
     hash_ids,
 )
 from protoblend.site.samples.label_log import (
@@ -56,7 +54,6 @@ _MAX_EXTENSION_RATIO = 4
 _MAX_WIDE_RUN_LENGTH, _MAX_NARROW_RUN_LENGTH = 3, 30
 # Bounds temporary memory, in rows.
 _BATCH_SIZE = 4096
-_SECRET_SIZE_BYTES = 16
 _HASH_MULTIPLIER = 0x2545F4914F6CDD1D
 # The stored fields of `Sample`, in its order.
 _FIELDS = [
@@ -123,34 +120,22 @@ class SampleStore:
     block_log: LabelLog = field(default_factory=LabelLog)
     # The result of `BlockIndex.export_vacancies`.
     vacancies: Integers = field(default_factory=lambda: np.empty((0, 4), np.int64))
-    # Seeds the noise. Empty until `add_secret` or the first guessable row.
-    secret: bytes = b""
     # The number of samples ever added, and of changes to a label or a time.
     added_count: int = 0
     correction_count: int = 0
     last_run: RowRun = field(default_factory=RowRun)
-    # The number of resets that removed samples.
-    reset_count: int = 0
     # At most one result of `take_index`. Building it costs four times as much as adding a sample.
     _spare_indexes: list[tuple[dict[int, Sample], BlockIndex]] = field(
         default_factory=list, init=False, repr=False
     )
 
     @classmethod
-    def create_empty(cls, feature_count: int, secret: bytes = b"") -> "SampleStore":
-        return cls(np.empty(0, create_sample_dtype(feature_count)), secret=secret)
+    def create_empty(cls, feature_count: int) -> "SampleStore":
+        return cls(np.empty(0, create_sample_dtype(feature_count)))
 
     def create_successor(self, feature_count: int) -> "SampleStore":
         """Return an empty store that knows which blocks may have been published."""
-        store = self.create_empty(feature_count, self.secret)
-        reset_count = self.reset_count + (self.added_count > 0)
-        return replace(store, block_log=self.block_log, reset_count=reset_count)
-
-    def add_secret(self) -> "SampleStore":
-        """Return the store with a random secret, unless it has one."""
-        return (
-            self if self.secret else replace(self, secret=secrets.token_bytes(_SECRET_SIZE_BYTES))
-        )
+        return replace(self.create_empty(feature_count), block_log=self.block_log)
 
     def set_labels(self, new: NDArray[np.void]) -> "tuple[SampleStore, int]":
         """Return the store in which each key of `new` has its last label, and how many changed.
@@ -429,19 +414,14 @@ class _Editor:
         indices = samples["index"].searchsorted(fields["index"])
         for name in _FIELD_NAMES:
             samples[name][indices] = fields[name]
-        # Without new rows, the samples come from another version or have other columns.
-        rows = (new if len(new) else samples)["features"]
-        needs_secret = not store.secret and find_guessable_rows(rows).any()
         result = SampleStore(
             samples,
             store.log.append_entries(np.array(self._entries, np.int64)),
             rename_members(self._blocks.flush_blocks(store.block_log), self._new_keys),
             self._blocks.export_vacancies(),
-            secrets.token_bytes(_SECRET_SIZE_BYTES) if needs_secret else store.secret,
             self._added_count,
             self._correction_count,
             self._run,
-            store.reset_count,
         )
         # A new key may have a block already.
         if not self._new_keys:

@@ -178,8 +178,6 @@ class SiteStore(SiteContent):
         elif self.encoder.feature_count != encoder.feature_count and not self.model.can_predict:
             self.replace_model(self.model.create_successor(encoder))
         assert self.model
-        # Rows that look like floats may still have few possible values, as after a scaling.
-        self.model.sample_store = self.model.sample_store.add_secret()
         previous = self.encoder
         if isinstance(previous, Encoder) and isinstance(encoder, Encoder):
             if previous.trains_locally and previous.space in (encoder.space, encoder.name):

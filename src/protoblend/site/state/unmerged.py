@@ -80,11 +80,7 @@ def _merge_samples(content: SiteContent, other: SiteContent, loaded_digests: byt
     is_new &= ~(is_loaded & (is_added | is_retired[is_loaded].any()))
     samples["is_direct"] = True
     other_blocks = other.model.sample_store.select_features(np.array(indices), ()).block_log
-    store = replace(
-        store,
-        block_log=merge_block_logs(store.block_log, other_blocks),
-        reset_count=max(store.reset_count, other.model.sample_store.reset_count),
-    )
+    store = replace(store, block_log=merge_block_logs(store.block_log, other_blocks))
     content.model.sample_store = store.set_labels(samples[is_new])[0]
     merged_digests = merged_digests[~np.isin(merged_digests >> LABEL_BITS, digests >> LABEL_BITS)]
     content.merged_digests = np.append(merged_digests, digests).astype("<i8").tobytes()

@@ -220,7 +220,7 @@ def test_blend_of_an_identical_room_helps_and_a_copy_of_the_samples_costs_little
     for rng in map(np.random.default_rng, range(16)):
         means = np.outer(classes, rng.normal(0, 2 / dimension**0.5, dimension))
         labels, counts = classes.repeat(sample_count), classes.repeat(200)
-        model = SiteModel(create_encoder(dimension), noise_secret=b"test")
+        model = SiteModel(create_encoder(dimension))
         model.add_samples(rng.normal(means[labels]), labels)
         rows, copied_means = rng.normal(means[counts]), model.build_upload().get_prototypes()
         models = [model, copy.copy(model), copy.copy(model)]

@@ -14,7 +14,7 @@ TIMES = 1_800_000_000.25 + np.arange(120)
 
 def create_model(feature_count):
     """Its noise is the same in every run."""
-    return SiteModel(create_encoder(feature_count), noise_secret=b"test")
+    return SiteModel(create_encoder(feature_count))
 
 
 def upgrade_model(rows, labels, times):
@@ -329,7 +329,7 @@ class ProjectionEncoder:
 
 @pytest.mark.parametrize("encoder", [create_encoder(5), ProjectionEncoder()])
 def test_held_reading_changes_no_prototype(encoder):
-    model = SiteModel(encoder, noise_secret=b"test")
+    model = SiteModel(encoder)
     rows = np.random.default_rng(0).normal(-50 - 6 * np.arange(5), 2, (30, 5)).round()
     model.add_samples(rows, 30 * [2], TIMES[:30])
     expected = model.build_upload()

@@ -344,7 +344,7 @@ def test_restart_changes_no_block(monkeypatch, seed):
     """A sample without a time gets the key of one that was withdrawn, or added before a reset."""
     monkeypatch.setattr(samples, "WINDOW_SIZE", 12)
     random, rows = np.random.default_rng(seed), np.eye(4)
-    model = restarted = SiteModel(create_encoder(4), noise_secret=b"secret")
+    model = restarted = SiteModel(create_encoder(4))
     for _ in range(40):
         labels, times = random.choice([-1, 0, 0, 1], 3), random.choice([np.nan, 1, 2], 3)
         arguments = rows[random.integers(4, size=3)], labels, times

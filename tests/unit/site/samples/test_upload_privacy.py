@@ -12,21 +12,10 @@ from protoblend import SiteModel, create_encoder
 from protoblend.site.model.shared_mean import DAY_SECONDS
 from protoblend.site.samples import store as samples
 from protoblend.site.state.store import SiteStore
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.samples import Observer
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
-
-
-def expect_leak(reason):
-    return pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=reason)
-
-
-@pytest.fixture(autouse=True)
-def seed_secrets(monkeypatch):
-    """Each new state still gets another secret."""
-    monkeypatch.setattr("secrets.token_bytes", np.random.default_rng(0).bytes)
 
 
 def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
@@ -154,111 +143,60 @@ def test_least_squares_over_all_uploads_reveals_no_sample(history, signal_name, 
 
 
 @pytest.mark.parametrize(
-    ("history", "signal_name", "min_error"),
-    [
-        (History("deletion", repeat_count=9, jitter=1e-3), "64 floats", 0.3),
-        (HISTORIES["35 deletions, 7 rows"], "common factor", 0.12),
-    ],
-)
-def test_noise_that_cannot_be_repeated_averages_out_no_faster_than_documented(
-    history, signal_name, min_error
-):
-    assert measure_error(history, signal_name, range(3)) > min_error
-
-
-@pytest.mark.parametrize(
     ("history_name", "signal_name"),
     [
         ("100 deletions, rerounded", "64 floats"),
+        ("100 deletions, rerounded", "common factor"),
+        ("100 deletions, rerounded", "8 floats in 512, quadratic"),
         ("35 deletions, 7 rows", "common factor"),
         ("35 deletions, 7 rows", "8 floats in 512"),
-        pytest.param(
-            "100 deletions, rerounded",
-            "common factor",
-            marks=expect_leak("common_factor_after_reroundings: each feature is rounded alone"),
-        ),
+        ("35 deletions, 7 rows", "8 floats in 512, quadratic"),
     ],
 )
 def test_many_deletions_reveal_no_sample(history_name, signal_name):
-    error = measure_error(HISTORIES[history_name], signal_name, range(3))
-    assert np.isfinite(error)
-    with check_promise():
-        assert error > 0.35
-
-
-def test_many_deletions_do_not_single_out_a_block_of_guessable_rows(monkeypatch):
-    def build_prototype(block):
-        model = SiteModel(create_encoder(4))
-        model.add_samples(block, [1] * 3)
-        return model.build_upload().get_prototypes()[0]
-
-    blocks = np.array([*itertools.combinations(itertools.product([1, 2], repeat=4), 3)])
-    indices = np.random.default_rng(0).choice(len(blocks), 12, replace=False)
-    means = np.array([np.mean([build_prototype(blocks[i]) for _ in range(40)], 0) for i in indices])
-    monkeypatch.setattr("protoblend.site.samples.masking._PROTOTYPE_VARIANCE", 0.0)
-    candidates = np.array([build_prototype(block) for block in blocks])
-    guesses = np.square(means[:, None] - candidates).sum(axis=2).argmin(axis=1)
-    # The exact mean identifies 31% of these blocks.
-    assert np.mean(guesses == indices) < 0.6
+    # A seed has one common factor for each row, and its error ranges from 0.15 to 1.2.
+    seeds = range(8 if signal_name == "common factor" else 3)
+    assert measure_error(HISTORIES[history_name], signal_name, seeds) > 0.35
 
 
 @pytest.mark.parametrize(
     ("values", "encoder"),
     [
+        ([1, 2], create_encoder(4)),
         ([0, 1], create_encoder(3)),
         ([0.37, 1000.1], create_encoder(3)),
         ([1, 2, 3], create_encoder(2)),
+        ([0.371, 0.742, 1.113], create_encoder(2)),
+        ([-1.3, 0.1, 1.5], create_encoder(2)),
         ([5, 6, 7, 8], create_encoder(2)),
         ([1 / 255, 2 / 255, 3 / 255], create_encoder(2)),
+        (range(1, 17), create_encoder(1)),
         ([1, 2, 3], LinearEncoder(np.random.default_rng(0).normal(size=(2, 16)))),
     ],
 )
-def test_guessable_blocks_with_one_mean_differ_only_by_secret_noise(monkeypatch, values, encoder):
-    # With a custom encoder, the scale of that noise also follows the exact embeddings.
-    draw = float(not isinstance(encoder, LinearEncoder))
-    monkeypatch.setattr("protoblend.site.samples.masking._draw_normal_noise", lambda *_: draw)
-    rows, prototypes = itertools.product(values, repeat=encoder.feature_count), {}
-    for block in itertools.combinations(rows, 3):
-        model = SiteModel(encoder)
-        model.add_samples(block, [1] * 3)
-        prototype = model.build_upload().get_prototypes()[0]
-        expected = prototypes.setdefault(tuple(np.sum(block, axis=0).round(4)), prototype)
-        assert prototype == pytest.approx(expected, rel=1e-5, abs=1e-6)
-
-
-def test_rough_spread_tells_at_most_half_as_many_more_blocks_apart_as_the_mean(monkeypatch):
-    monkeypatch.setattr("protoblend.site.samples.masking._PROTOTYPE_VARIANCE", 0.0)
-    prototypes, sums = set(), set()
-    for block in itertools.combinations(range(1, 17), 3):
-        model = SiteModel(create_encoder(1))
-        model.add_samples(np.reshape(block, (3, 1)), [1] * 3)
-        prototypes.add(model.build_upload().prototypes)
-        sums.add(sum(block))
-    assert len(prototypes) <= 1.5 * len(sums)
-
-
-@expect_leak("guessable_rows_with_other_steps: only integers and some fractions are recognized")
-def test_many_deletions_do_not_single_out_a_block_of_scaled_integers():
-    rate, exact_rate = measure_identification([0.371, 0.742, 1.113], 2, 10, 20)
-    with check_promise():
-        assert rate < 1.5 * exact_rate
+def test_uploads_tell_fewer_guessable_blocks_apart_than_their_exact_means(values, encoder):
+    rate, exact_rate = measure_identification(values, encoder)
+    assert rate < exact_rate
 
 
 def test_blocks_with_one_mean_have_noise_in_proportion_to_their_spread():
-    """So many uploads tell them apart, which their exact mean does not."""
     for spread in 10, 1000:
         rows = 5000 + spread * np.random.default_rng(0).normal(size=(3, 256))
-        model = create_seeded_model(256)
+        model = SiteModel(create_encoder(256))
         model.add_samples(rows + 5000 - rows.mean(axis=0), [1] * 3)
         assert 0.3 < np.std(model.build_upload().get_prototypes() - 5000) / spread < 0.6
 
 
 def test_weights_do_not_bias_the_mean_of_skewed_rows():
-    rows, model = np.tile([[0.0], [0.1], [1.0]], (600, 16)), SiteModel(create_encoder(16))
-    rows += np.random.default_rng(0).normal(0, 1e-3, rows.shape)
-    model.add_samples(rows, [1] * len(rows))
-    # Without the correction for exterior angles, the mean falls by 0.033.
-    assert model.build_upload().get_prototypes().mean() == pytest.approx(rows.mean(), abs=0.015)
+    random, errors = np.random.default_rng(0), []
+    for _ in range(10):
+        rows, model = np.tile([[0.0], [0.1], [1.0]], (600, 16)), SiteModel(create_encoder(16))
+        # Without an offset for each block, they would be replays of one, whose noise must stay.
+        rows += random.normal(size=(600, 16)).repeat(3, axis=0)
+        model.add_samples(rows, [1] * len(rows))
+        errors.append(model.build_upload().get_prototypes().mean() - rows.mean())
+    # Without the correction for exterior angles, the mean falls by 0.04.
+    assert abs(np.mean(errors)) < 0.01
 
 
 @pytest.mark.parametrize("refusal", ["exception", "nan"])
@@ -279,27 +217,6 @@ def test_encoder_that_accepts_only_its_samples_still_gets_noise(refusal):
     assert model.build_upload() == model.build_upload()
 
 
-def test_noise_grows_with_resets_that_removed_samples():
-    def measure_noise(model):
-        model = SiteModel.from_records(model.export_records())
-        model.add_samples(rows, [1] * 3)
-        return np.std(model.build_upload().get_prototypes() - rows.mean(axis=0))
-
-    rows, model = np.random.default_rng(0).normal(size=(3, 256)), SiteModel(create_encoder(256))
-    expected = measure_noise(model)
-    for _ in range(30):
-        model = model.create_successor(model.encoder)
-    assert measure_noise(model) == expected
-    for _ in range(30):
-        model.add_samples(rows, [1] * 3)
-        model = model.create_successor(model.encoder)
-    assert measure_noise(model) > 2 * expected
-
-
-def create_seeded_model(feature_count):
-    return SiteModel(create_encoder(feature_count), noise_secret=bytes(range(16)))
-
-
 @pytest.mark.parametrize(
     ("feature_count", "repeat_count"),
     [
@@ -312,7 +229,7 @@ def test_replays_of_integer_rows_with_other_times_do_not_reveal_a_sample(
     feature_count, repeat_count
 ):
     rows = np.random.default_rng(0).normal(0, 10, (4, feature_count)).round()
-    model, total, sums = create_seeded_model(feature_count), 0, np.zeros(rows.shape)
+    model, total, sums = SiteModel(create_encoder(feature_count)), 0, np.zeros(rows.shape)
     # The first row of each block occurs `repeat_count` times.
     weights = np.array([np.insert([repeat_count, 1, 1], index, 0) for index in range(4)])
     for step in range(100):
@@ -327,7 +244,7 @@ def test_replays_of_integer_rows_with_other_times_do_not_reveal_a_sample(
 
 @pytest.mark.parametrize(("feature_count", "zero_share"), [(2, 0), (8, 0.3), (8, 0.7)])
 def test_noise_of_frequent_integer_rows_does_not_bias_the_prototype(feature_count, zero_share):
-    random, model = np.random.default_rng(0), create_seeded_model(feature_count)
+    random, model = np.random.default_rng(0), SiteModel(create_encoder(feature_count))
     rows = random.poisson(5, (1500, feature_count)) * (random.random((1500, 1)) >= zero_share)
     model.add_samples(rows, [1] * 1500, np.arange(1500))
     errors = model.build_upload().get_prototypes()[0] - model.get_samples()[0].mean(axis=0)
@@ -349,7 +266,7 @@ def test_upload_does_not_show_which_quantized_features_a_block_shares(
     random, is_shared = np.random.default_rng(0), []
     for _ in range(2048 // feature_count):
         values = random.normal(size=(3, feature_count)).round()
-        rows, model = step * values, create_seeded_model(feature_count)
+        rows, model = step * values, SiteModel(create_encoder(feature_count))
         rows[:, 0] += has_float_feature * random.normal(size=3)
         model.add_samples(rows, [1] * 3)
         mean = model.build_upload().get_prototypes()[0] / step
@@ -359,27 +276,26 @@ def test_upload_does_not_show_which_quantized_features_a_block_shares(
 
 
 def test_noise_of_a_constant_feature_is_below_the_quantization_step():
-    model = create_seeded_model(2)
+    model = SiteModel(create_encoder(2))
     model.add_samples([[0.002, 10.125], [0.002, 20.5], [0.002, 30.75]], [1] * 3)
     assert 1e-6 < abs(model.build_upload().get_prototypes()[0, 0] - 0.002) < 0.001
 
 
 def test_noise_of_a_constant_feature_has_the_step_that_another_class_shows():
-    rows, model = np.random.default_rng(0).normal(size=(6, 128)), create_seeded_model(128)
-    rows[:, :32] = np.repeat([0, 1000], 3)[:, None]
-    rows[:, 32:64] = np.repeat([0, 0.001], 3)[:, None]
+    rows, model = np.random.default_rng(0).normal(size=(6, 128)), SiteModel(create_encoder(128))
+    steps = np.repeat([1000, 0.001], 32)
+    rows[:, :64] = steps * (rows[0, :64] + np.repeat([0, 1], 3)[:, None])
     model.add_samples(rows, np.repeat([0, 1], 3))
-    prototype = model.build_upload().get_prototypes()[0]
-    assert 0.03 < prototype[:32].mean() / 1000 < 0.2
-    assert 0.03 < prototype[32:64].mean() / 0.001 < 0.2
+    errors = (model.build_upload().get_prototypes()[0] - rows[0])[:64] / steps
+    assert 0.03 < errors[:32].std() < 0.2
+    assert 0.03 < errors[32:].std() < 0.2
 
 
-def test_features_that_are_always_zero_stay_magnitudes():
+def test_features_that_are_always_zero_stay_zero():
     rows, model = np.random.default_rng(0).normal(20, 1, (30, 64)), SiteModel(create_encoder(64))
     rows[:, :12] = 0
     model.add_samples(rows, [1] * 30)
-    values = model.build_upload().get_prototypes()[0, :12]
-    assert 0 < values.min() < values.max() < 0.1
+    assert not model.build_upload().get_prototypes()[0, :12].any()
 
 
 def test_noise_cannot_be_projected_out_of_a_wide_embedding():
@@ -389,26 +305,28 @@ def test_noise_cannot_be_projected_out_of_a_wide_embedding():
     assert np.std(encoder.decode(model.build_upload().get_prototypes()) - rows.mean(axis=0)) > 0.15
 
 
-@pytest.mark.parametrize(("decimal_count", "is_repeatable"), [(0, False), (4, True)])
-def test_noise_of_guessable_rows_has_a_secret_seed(decimal_count, is_repeatable):
-    rows, uploads = np.random.default_rng(0).normal(size=(9, 40)).round(decimal_count), []
-    for _ in range(2):
-        model = SiteModel(create_encoder(40))
+@pytest.mark.parametrize("decimal_count", [0, 4])
+def test_same_samples_give_the_same_prototype_after_a_deletion_or_a_reset(tmp_path, decimal_count):
+    def build_prototypes(model):
         model.add_samples(rows, [1] * 9, np.arange(9))
-        uploads.append(model.build_upload())
-        assert SiteModel.from_records(model.export_records()).build_upload() == uploads[-1]
-    assert (uploads[0] == uploads[1]) == is_repeatable
+        return model.build_upload().prototypes
+
+    rows = np.random.default_rng(0).normal(size=(9, 40)).round(decimal_count)
+    expected = build_prototypes(SiteModel(create_encoder(40)))
+    with SiteStore(tmp_path) as store:
+        store.set_encoder(create_encoder(40))
+        for _ in range(6):
+            assert build_prototypes(store.model) == expected
+            store.reset(keeps_labels=False)
 
 
-def test_site_has_a_secret_for_scaled_integers_and_keeps_it(tmp_path):
-    def build_prototypes(name):
-        with SiteStore(tmp_path / name) as store:
-            store.set_encoder(create_encoder(2))
-            store.model.add_samples(np.array([[3, 7], [4, 9], [6, 8]]) / 255, [1] * 3)
-            store.save()
-            return store.model.build_upload().prototypes
-
-    assert build_prototypes("first") == build_prototypes("first") != build_prototypes("second")
+def test_other_last_digits_change_few_values_of_a_prototype():
+    rows, prototypes = np.random.default_rng(0).normal(size=(3, 1000)), []
+    for decimal_count in 6, 4:
+        model = SiteModel(create_encoder(1000))
+        model.add_samples(rows.round(decimal_count), [1] * 3)
+        prototypes.append(model.build_upload().get_prototypes())
+    assert np.mean(prototypes[0] != prototypes[1]) < 0.01
 
 
 def test_held_reading_is_as_hidden_as_one_row_of_a_block():
