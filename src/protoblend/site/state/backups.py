@@ -1,6 +1,7 @@
 """A site's labels in one file, for its replacement. The file holds no token or unlabelled row."""
 
 import hashlib
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -10,6 +11,7 @@ from protoblend.site.errors import StateError
 from protoblend.site.state.content import UNLABELLED_PREFIX, SiteContent
 from protoblend.site.state.record_log import RecordLog
 from protoblend.site.state.store import SiteStore
+from protoblend.site.state.unmerged import load_unmerged_logs, merge_unmerged_logs
 
 # It names the format version. The SHA-256 of the rest follows, and then the state's records.
 _MAGIC = b"protoblend site backup 1\n"
@@ -19,11 +21,11 @@ def write_backup(directory: Path, path: Path) -> int:
     """Return the number of samples. Takes no lock: any prefix of a log is a saved state."""
     if path.resolve().parent == directory.resolve():
         raise StateError(f"{path} is in the state directory; choose a file on another disk")
-    records, content = RecordLog(directory).load(), SiteContent()
-    payload = msgspec.msgpack.encode(
-        {key: value for key, value in records.items() if not key.startswith(UNLABELLED_PREFIX)}
-    )
-    _import_payload(content, payload, directory)
+    # A starting agent saves the merged samples before it renames their files, so they go first.
+    unmerged_logs, content = load_unmerged_logs(directory), SiteContent()
+    _import_payload(content, _encode_payload(RecordLog(directory).load()), directory)
+    merge_unmerged_logs(unmerged_logs, content)
+    payload = _encode_payload(content.export_records())
     write_file(path, _MAGIC + hashlib.sha256(payload).digest() + payload)
     return _count_samples(content)
 
@@ -54,6 +56,12 @@ def restore_backup(path: Path, directory: Path) -> int:
             store.outbox.cutoff_times[name] = max(time, store.outbox.cutoff_times.get(name, 0))
         store.save()
         return _count_samples(store)
+
+
+def _encode_payload(records: Mapping[str, bytes]) -> bytes:
+    return msgspec.msgpack.encode(
+        {key: records[key] for key in records if not key.startswith(UNLABELLED_PREFIX)}
+    )
 
 
 def _import_payload(content: SiteContent, payload: bytes, source: Path) -> None:

@@ -36,6 +36,7 @@ from protoblend.site.state.row_history import RowHistory
 from protoblend.site.state.unmerged import (
     create_unmerged_log,
     encode_sample_digests,
+    load_unmerged_logs,
     merge_unmerged_logs,
     save_unmerged_log,
 )
@@ -67,7 +68,7 @@ class SiteStore(SiteContent):
             with contextlib.suppress(OSError):
                 self._lock.acquire()
             self._load_state(self._legacy_files)
-            self._merged_paths = merge_unmerged_logs(self.directory, self)
+            self._merged_paths = merge_unmerged_logs(load_unmerged_logs(self.directory), self)
             self._loaded_digests = encode_sample_digests(self)
             if self.model:
                 self._open_row_history(self.model)

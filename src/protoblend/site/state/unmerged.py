@@ -43,18 +43,23 @@ def save_unmerged_log(log: RecordLog, records: Mapping[str, bytes], loaded_diges
     log.save({**records, _LOADED_DIGESTS_KEY: loaded_digests} if loaded_digests else records)
 
 
-def merge_unmerged_logs(directory: Path, content: SiteContent) -> list[Path]:
-    """Add the logs' samples to `content`. Returns the files to archive once it is saved."""
+def load_unmerged_logs(directory: Path) -> dict[Path, dict[str, bytes]]:
+    """Return the records of each file, oldest first."""
     names = sorted(glob.glob("state-*.unmerged", root_dir=directory))
-    for name in names:
+    return {directory / name: RecordLog(directory, [name]).load() for name in names}
+
+
+def merge_unmerged_logs(logs: dict[Path, dict[str, bytes]], content: SiteContent) -> list[Path]:
+    """Add the samples of `logs` to `content`. Returns the files to archive once it is saved."""
+    for path, records in logs.items():
         try:
-            other, records = SiteContent(), RecordLog(directory, [name]).load()
+            other = SiteContent()
             loaded_digests = records.pop(_LOADED_DIGESTS_KEY, b"")
             other.import_records(records)
             _merge_samples(content, other, loaded_digests)
         except ValueError as error:
-            _logger.warning("the samples in %s are kept, but not used: %s", directory / name, error)
-    return [directory / name for name in names]
+            _logger.warning("the samples in %s are kept, but not used: %s", path, error)
+    return [*logs]
 
 
 def _merge_samples(content: SiteContent, other: SiteContent, loaded_digests: bytes) -> None:

@@ -5,6 +5,7 @@ import functools
 import itertools
 import os
 import random
+import shutil
 import ssl
 
 import numpy as np
@@ -12,6 +13,7 @@ import pytest
 
 from protoblend import Site, StateError, create_encoder
 from protoblend.site.state.backups import restore_backup, write_backup
+from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import FEATURE_COUNT, draw_features
 from tests.support.cluster import run_cli
 
@@ -70,6 +72,24 @@ def test_a_replacement_counts_with_the_labels_under_any_site_id(backup_path, tmp
         uploads = [site._state.build_upload({}) for site in (new, old)]
     assert uploads[0].space == uploads[1].space
     np.testing.assert_array_equal(uploads[0].get_prototypes(), uploads[1].get_prototypes())
+
+
+def test_a_backup_has_the_samples_that_no_agent_has_merged_yet(backup_path, tmp_path):
+    with SiteStore(directory := tmp_path / "late") as store:
+        store.set_site_id("old")
+        store.set_encoder(create_encoder(FEATURE_COUNT))
+        store.set_feature_names(NAMES)
+        store.save()
+        shutil.copytree(tmp_path / "old", directory, dirs_exist_ok=True)
+        store.model.add_samples(draw_features(LABELS, 5), LABELS)
+        with pytest.raises(StateError, match="replaced while the site was open"):
+            store.save()
+    files = {path: path.read_bytes() for path in directory.iterdir()}
+    assert write_backup(directory, backup_path) == 48
+    assert {path: path.read_bytes() for path in directory.iterdir()} == files
+    assert restore_backup(backup_path, tmp_path / "new") == 48
+    with open_site(tmp_path / "new", "new") as site:
+        assert [site.add_samples(draw_features(LABELS, seed), LABELS) for seed in (0, 5)] == [0, 0]
 
 
 def test_a_restore_replaces_no_label(backup_path, tmp_path):
