@@ -7,16 +7,19 @@ process's clients, none lowers the saved blend's round or overwrites another's p
 import contextlib
 import fcntl
 import os
-import sqlite3
 import weakref
 from collections.abc import Iterator
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from protoblend.protocol.blends import Blend
 from protoblend.site.client.state import Outbox
 from protoblend.site.errors import StateError
+
+if TYPE_CHECKING:
+    import sqlite3
 
 FORMAT_VERSION = 1
 _SCHEMA = """
@@ -84,7 +87,7 @@ class StateFile:
         self._lock = None
 
     @contextlib.contextmanager
-    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
+    def _open_transaction(self) -> Iterator["sqlite3.Connection"]:
         with open_database(self._path) as database:
             # EXTRA also syncs the directory, without which power loss can undo a commit.
             database.execute("PRAGMA synchronous = EXTRA")
@@ -114,8 +117,11 @@ def read_state_file(path: Path) -> tuple[str, Outbox, Blend | None]:
 
 
 @contextlib.contextmanager
-def open_database(path: Path) -> Iterator[sqlite3.Connection]:
+def open_database(path: Path) -> Iterator["sqlite3.Connection"]:
     """Commit when the block ends. Every failure to use the file is a `StateError`."""
+    # The library takes 1 MB of memory, and a `Site` does not use it.
+    import sqlite3
+
     try:
         if not path.exists():
             path.parent.mkdir(parents=True, exist_ok=True)
