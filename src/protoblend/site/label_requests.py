@@ -216,21 +216,33 @@ def _choose_points(
     """Return indices of `candidates`, each chosen as if the earlier ones had been answered."""
     target_points, weights = targets
     known = _compute_covariances(answers, answers) + np.diag(answers.variances)
-    answer_covariances = _compute_covariances(answers, candidates)
-    gains = np.linalg.solve(known, answer_covariances)
-    among = _compute_covariances(candidates, candidates) - answer_covariances.T @ gains
-    cross = _compute_covariances(target_points, candidates)
-    cross -= _compute_covariances(target_points, answers) @ gains
+    gains = np.linalg.solve(known, _compute_covariances(answers, candidates))
+
+    def condition_covariances(points: _Points, index: int) -> Floats:
+        # One row at a time, because the temporary arrays of a whole matrix take 10 MB.
+        point = points.select(np.array([index]))
+        explained = _compute_covariances(point, answers) @ gains
+        return np.asarray((_compute_covariances(point, candidates) - explained)[0])
+
+    variances, cross = candidates.variances.copy(), np.empty((len(weights), gains.shape[1]))
+    for index in range(len(variances)):
+        variances[index] += condition_covariances(candidates, index)[index]
+    for index in range(len(weights)):
+        cross[index] = condition_covariances(target_points, index)
+    # The rows of a Cholesky factor, one for each chosen candidate.
+    factors: list[Floats] = []
     chosen, lacks_empty_room = list[int](), not answers.is_empty.any()
-    while len(chosen) < min(count or MAX_OPEN_REQUEST_COUNT, len(among)):
-        variances = among.diagonal() + candidates.variances
-        values = weights @ np.square(cross) / variances
+    while len(chosen) < min(count or MAX_OPEN_REQUEST_COUNT, len(variances)):
+        values = np.einsum("t,tc,tc->c", weights, cross, cross) / variances
         values[candidates.is_empty] += lacks_empty_room and not chosen
         values[chosen] = -1
         index = int(values.argmax())
         if count is None and values[index] < _MIN_OPEN_VALUE:
             break
         chosen.append(index)
-        cross -= np.outer(cross[:, index], among[index] / variances[index])
-        among = among - np.outer(among[index], among[index] / variances[index])
+        row, deviation = condition_covariances(candidates, index), np.sqrt(variances[index])
+        factors.append((row - sum(factor[index] * factor for factor in factors)) / deviation)
+        for target_row in cross:
+            target_row[:] -= target_row[index] / deviation * factors[-1]
+        variances -= np.square(factors[-1])
     return chosen

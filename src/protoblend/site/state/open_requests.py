@@ -5,13 +5,14 @@ Nothing here changes the model, so the caller needs only the lock that orders sa
 
 import contextlib
 import time
+from collections import Counter
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 
-from protoblend.site.arrays import Floats
+from protoblend.site.arrays import Booleans, Floats, Integers, Rows
 from protoblend.site.errors import StateError
 from protoblend.site.label_requests import (
     MIN_PERIOD_ROW_COUNT,
@@ -21,6 +22,7 @@ from protoblend.site.label_requests import (
     choose_requests,
 )
 from protoblend.site.labels import NO_LABEL
+from protoblend.site.state.label_table import LabelTable
 from protoblend.site.state.row_history import RETENTION_SECONDS, RowHistory
 from protoblend.site.state.store import SiteStore
 
@@ -82,33 +84,56 @@ def _find_requests(store: SiteStore, count: int | None) -> list[LabelRequest]:
         return []
     history, samples = store.row_history, store.model.sample_store.samples
     try:
-        times = history.scan_times()
-        # A wrong clock leaves a few rows that are far from all others.
-        times = times[np.abs(times - times[len(times) // 2 :][:1]) <= RETENTION_SECONDS]
-        rows = [row for _, row in history.read_rows(_thin_times(times, _TYPICAL_ROW_COUNT))]
-        is_labelled = store.label_table.find_labels(times)["label"] != NO_LABEL
-        labelled_times = np.append(times[is_labelled], samples["time"])
-        periods = _read_periods(history, times, labelled_times, store.model.encoder.feature_count)
-        return choose_requests(periods, np.array(rows), samples, count)
+        numbers, sizes, is_labelled = _count_period_rows(history, store.label_table)
+        is_requestable = ~is_labelled & ~np.isin(numbers, samples["time"] // PERIOD_SECONDS)
+        is_requestable &= sizes >= np.floor(_MIN_ROW_SHARE * np.median(sizes if len(sizes) else 0))
+        rows = _read_typical_rows(history, numbers, sizes)
+        periods = _read_periods(history, numbers, is_requestable, store.model.encoder.feature_count)
+        return choose_requests(periods, rows, samples, count)
     except OSError as error:
         raise StateError(f"cannot read the recorded rows in {store.directory}: {error}") from error
 
 
+def _count_period_rows(history: RowHistory, table: LabelTable) -> tuple[Floats, Integers, Booleans]:
+    """Return each period's number, its row count, and whether one of its rows has a label.
+
+    By batch, because a week of times and their temporary arrays would take over 10 MB.
+    """
+    counts, labelled_numbers = Counter[float](), set[float]()
+    for times in map(np.sort, history.scan_times()):
+        numbers = times // PERIOD_SECONDS
+        counts.update(numbers.tolist())
+        labelled_numbers.update(numbers[table.find_labels(times)["label"] != NO_LABEL].tolist())
+    numbers, sizes = np.array(sorted(counts.items())).reshape(-1, 2).T
+    # A wrong clock leaves a few rows that are far from all others.
+    median = numbers[sizes.cumsum() > sizes.sum() // 2][:1]
+    is_near = np.abs(numbers - median) <= RETENTION_SECONDS / PERIOD_SECONDS
+    numbers, sizes = numbers[is_near], sizes[is_near].astype(np.int64)
+    return numbers, sizes, np.isin(numbers, [*labelled_numbers])
+
+
+def _read_typical_rows(history: RowHistory, numbers: Floats, sizes: Integers) -> Rows:
+    count, rows = min(sizes.sum(), _TYPICAL_ROW_COUNT), []
+    ends, ranks = sizes.cumsum(), np.arange(count) * sizes.sum() // count
+    for rank, index in zip(ranks, ends.searchsorted(ranks, "right"), strict=True):
+        times = _scan_period(history, numbers[index])[rank - ends[index] + sizes[index] :][:1]
+        rows += [row for _, row in history.read_rows(times)]
+    return np.array(rows)
+
+
 def _read_periods(
-    history: RowHistory, times: Floats, labelled_times: Floats, feature_count: int
+    history: RowHistory, numbers: Floats, is_requestable: Booleans, feature_count: int
 ) -> Iterator[RecordedPeriod]:
-    numbers, starts, sizes = np.unique(
-        times // PERIOD_SECONDS, return_index=True, return_counts=True
-    )
-    is_requestable = ~np.isin(numbers, labelled_times // PERIOD_SECONDS)
-    is_requestable &= sizes >= np.floor(_MIN_ROW_SHARE * np.median(sizes))
     [indices] = np.nonzero(numbers % -(-feature_count // _MAX_FEATURE_COUNT) == 0)
     row_count = min(_MAX_ROW_COUNT // max(len(indices), 1), _MAX_PERIOD_ROW_COUNT)
     for index in indices:
-        period_times = times[starts[index] : starts[index] + sizes[index]]
-        rows = [*history.read_unambiguous_rows(_thin_times(period_times, row_count))]
-        if len(rows) >= MIN_PERIOD_ROW_COUNT:
+        times = _thin_times(_scan_period(history, numbers[index]), row_count)
+        if len(rows := [*history.read_unambiguous_rows(times)]) >= MIN_PERIOD_ROW_COUNT:
             yield RecordedPeriod(int(numbers[index]), np.array(rows), bool(is_requestable[index]))
+
+
+def _scan_period(history: RowHistory, number: float) -> Floats:
+    return history.scan_period(number * PERIOD_SECONDS, (number + 1) * PERIOD_SECONDS)
 
 
 def _thin_times(times: Floats, max_count: int) -> Floats:

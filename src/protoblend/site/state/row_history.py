@@ -32,7 +32,7 @@ RETENTION_SECONDS = 7 * 86400
 MAX_SIZE_BYTES = 32_000_000
 # The magic, the format version and the feature count.
 _HEADER = struct.Struct("<6sHI")
-_MAX_PENDING_SIZE_BYTES = _SCAN_SIZE_BYTES = 1 << 20
+_MAX_PENDING_SIZE_BYTES, _SCAN_SIZE_BYTES = 1 << 20, 1 << 18
 # A row's time may be local time, which is less than this ahead of UTC.
 _MAX_ZONE_OFFSET_SECONDS = 86400
 # XORed into the checksum of an ambiguous row.
@@ -138,14 +138,16 @@ class RowHistory:
         self.write_rows()
         return np.sort(np.fromiter((row.time for row in self._read_slots(None)), np.float64))
 
-    def scan_times(self) -> NDArray[np.float64]:
-        """Like `read_times`, but far quicker, because the result may have times of torn slots."""
+    def scan_times(self) -> Iterator[NDArray[np.float64]]:
+        """Yield batches of times, far quicker than `read_times`. Some may be of torn slots."""
         self.write_rows()
-        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
-            if not self._is_file_obsolete and file.read(_HEADER.size) == self._header:
-                times = np.concatenate([times for _, times in self._scan_slots(file.fileno())])
-                return np.sort(times[np.isfinite(times)])
-        return np.empty(0)
+        return (times[np.isfinite(times)] for times in self._scan_times(0, self._slot_count))
+
+    def scan_period(self, start: float, end: float) -> NDArray[np.float64]:
+        """Return those of `scan_times` from `start` until before `end`, in ascending order."""
+        first, last = self._get_interval(start), self._get_interval(end)
+        times = np.concatenate([np.empty(0), *self._scan_times(first, last - first + 1)])
+        return np.sort(times[(start <= times) & (times < end)])
 
     def read_unambiguous_rows(self, times: NDArray[np.float64]) -> Iterator[NDArray[np.float32]]:
         """Yield the features of those rows at `times` that a label can match."""
@@ -184,7 +186,7 @@ class RowHistory:
             with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
                 if file.read(_HEADER.size) != self._header:
                     return remaining
-                for indices, times in self._scan_slots(file.fileno()):
+                for indices, times in self._scan_slots(file.fileno(), 0, self._slot_count):
                     hours, expired_hours = np.nan_to_num(times).clip(-1e15, 1e15) // 3600, []
                     for hour in map(int, np.unique(hours)):
                         arrival_time, end_time = arrival_times.get(hour, now), (hour + 1) * 3600
@@ -272,22 +274,29 @@ class RowHistory:
                         yield row
 
     def _list_written_slots(self, descriptor: int) -> Iterator[int]:
-        for indices, _ in self._scan_slots(descriptor):
+        for indices, _ in self._scan_slots(descriptor, 0, self._slot_count):
             yield from indices.tolist()
 
+    def _scan_times(self, first_interval: int, count: int) -> Iterator[NDArray[np.float64]]:
+        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+            if not self._is_file_obsolete and file.read(_HEADER.size) == self._header:
+                for _, times in self._scan_slots(file.fileno(), first_interval, count):
+                    yield times
+
     def _scan_slots(
-        self, descriptor: int
+        self, descriptor: int, first_interval: int, count: int
     ) -> Iterator[tuple[NDArray[np.intp], NDArray[np.float64]]]:
         """Yield batches of the slots that are not all zeros: their indices and unchecked times."""
         size_bytes = self._slot_format.size
-        batch_size = _SCAN_SIZE_BYTES // size_bytes
+        max_batch_size = max(_SCAN_SIZE_BYTES // size_bytes, 1)
         time_dtype = np.dtype([("", "<u4"), ("time", "<f8"), ("", f"V{size_bytes - 12}")])
-        for start in range(0, self._slot_count, batch_size):
-            count = min(batch_size, self._slot_count - start)
-            content = os.pread(descriptor, count * size_bytes, self._get_offset(start))
+        start = first_interval % self._slot_count
+        while batch_size := min(max_batch_size, count, self._slot_count - start):
+            content = os.pread(descriptor, batch_size * size_bytes, self._get_offset(start))
             slots = np.frombuffer(content, f"S{size_bytes}", len(content) // size_bytes)
             indices = np.flatnonzero(slots != b"")
             yield start + indices, slots.view(time_dtype)["time"][indices]
+            start, count = (start + batch_size) % self._slot_count, count - batch_size
 
     def _erase_slots(self, indices: NDArray[np.intp]) -> None:
         if not len(indices):
