@@ -79,6 +79,7 @@ HISTORIES = {
     "100 deletions": History("deletion", repeat_count=25),
     "35 deletions, 7 rows": History("deletion", row_count=7),
     "100 deletions, rerounded": History("deletion", repeat_count=25, jitter=1e-3),
+    "100 deletions, changed by 3%": History("deletion", repeat_count=25, jitter=0.03),
     "100 resets, rerounded": History("reset", repeat_count=25, jitter=1e-3),
     "100 replays": History("replay", repeat_count=25),
     "100 replays in runs": History("replay", repeat_count=25, is_in_runs=True),

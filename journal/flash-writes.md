@@ -59,3 +59,19 @@ change, on an overloaded machine, got full blends in 107 to 135 rounds and wrote
 Any read error now marks a copy as damaged, except those that say nothing about the file, such as
 `EACCES`. A failed append replaces the file. If that fails too, saves succeed with the other copy, and
 the repair is tried once an hour, because each attempt writes the whole state.
+
+## Rows that a power loss drops
+
+Recorded rows are synced every 30 s. Each sync writes at least one page of 4 KiB, so a loss of at most `w` seconds costs `354 / w` MB a day.
+The whole budget of 30 MB would buy `w = 12`. These are the writes of `rows.bin` alone, in MB a day, scaled from 20 minutes of one row a second:
+
+| Features | One row is kept every | Sync every 30 s | Every 10 s | After each kept row |
+|---|---|---|---|---|
+| 16 | 2 s | 16 | 39 | 180 |
+| 64 | 6 s | 16 | 40 | 63 |
+| 256 | 20 s | 17 | 23 | 23 |
+| 512 | 39 s | 14 | 14 | 14 |
+
+With 512 features, each row is already synced within a second. With 256, doing so would raise a day with a door counter from 27 to 33 MB. Two designs were not built. Keeping
+only one row in 30 s would lose the same rows without any power loss. Sending rows to the cluster is excluded, because raw rows stay at the site. So `power_loss_drops_recent_rows` stays an
+expected failure.

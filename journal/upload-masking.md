@@ -1,5 +1,7 @@
 # Noise that needs no sample identity
 
+[deterministic-masking](deterministic-masking.md) has replaced this design.
+
 ## Problem
 
 [The first noise](sample-noise.md) was one term for each sample. Its seed had rules for guessable, frequent and narrow rows,
