@@ -104,7 +104,8 @@ class RowHistory:
                 self.added_count += 1
                 row = _Row(seconds, features.astype("<f4"))
                 self._pending_rows.append((row, self._live_rows.advance_time(seconds, now)))
-            if len(self._pending_rows) > self._max_pending_count:
+            # Only the rows that wait for a retry need the whole buffer.
+            if len(self._pending_rows) > self._max_pending_count // (1 if self._has_failed else 8):
                 self.write_rows()
 
     def write_rows(self) -> None:
