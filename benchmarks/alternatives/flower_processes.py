@@ -20,12 +20,13 @@ from flwr.common import Code, EvaluateIns, EvaluateRes, FitIns, FitRes, Paramete
 from flwr.compat.server.grpc_bidi.grpc_server import start_grpc_server
 from flwr.server import Server, SimpleClientManager
 from flwr.server.strategy import FedAvg
-from kernel import DIMENSION, blend_with_numpy
+from kernel import blend_with_numpy
 from threadpoolctl import threadpool_limits
 
 from protoblend.config.cluster import DEFAULT_FILES
 from protoblend.protocol.limits import CLASS_COUNT
 
+DIMENSION = 256
 OK_STATUS = Status(Code.OK, "")
 logging.getLogger("flwr").setLevel(logging.ERROR)
 
