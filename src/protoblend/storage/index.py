@@ -28,6 +28,7 @@ _HEADER = struct.Struct("=8sQQqq??")
 # The prefixes in ascending order, their offsets and their sizes.
 _COLUMN_TYPES = "QQI"
 _ROW_SIZE_BYTES = 20
+_MIN_VECTORIZED_COUNT = 8
 
 
 def get_prefix(digest: bytes) -> int:
@@ -87,7 +88,7 @@ class SegmentIndex:
 
     def find_first_locations(self, prefixes: list[int]) -> list[Location]:
         """Like `find_location` for each prefix that has one, in any order."""
-        if self._unsorted or self.damaged_offsets:
+        if len(prefixes) < _MIN_VECTORIZED_COUNT or self._unsorted or self.damaged_offsets:
             return list(filter(None, map(self.find_location, prefixes)))
         known_prefixes, offsets, sizes = map(np.asarray, self._columns)
         values = np.array(prefixes, np.uint64)

@@ -78,6 +78,12 @@ class _BlockReader:
         return None
 
 
+def request_locations(descriptor: int, locations: Iterable[Location]) -> None:
+    for offset, size_bytes in locations:
+        start = offset - _HEADER.size
+        os.posix_fadvise(descriptor, start, _HEADER.size + size_bytes, os.POSIX_FADV_WILLNEED)
+
+
 def read_records(
     descriptor: int, locations: list[Location], max_gap_size_bytes: int = _MAX_GAP_SIZE_BYTES
 ) -> Iterator[RawBlock]:

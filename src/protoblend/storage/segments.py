@@ -28,6 +28,7 @@ from protoblend.storage.records import (
     Records,
     encode_records,
     read_records,
+    request_locations,
     scan_records,
     verify_records,
 )
@@ -163,12 +164,25 @@ class SegmentStore:
             return read_payloads(index)
         return {}
 
-    def confirm_records(
+    def request_records(
         self, key: SegmentKey, index: SegmentIndex, prefixes: Iterable[int]
+    ) -> None:
+        """Make the device read the records for `confirm_records`, and do not wait for it."""
+        with self._get_path(key).open("rb", 0) as file, self._get_lock((key, "confirmation")):
+            _evict_page_cache(file.fileno())
+            request_locations(file.fileno(), filter(None, map(index.find_location, prefixes)))
+
+    def confirm_records(
+        self,
+        key: SegmentKey,
+        index: SegmentIndex,
+        prefixes: Iterable[int],
+        is_requested: bool = False,
     ) -> set[int]:
         """Return those of `prefixes` whose records the device returns intact.
 
         `index` may be outdated, so that a confirmation does not wait for an append.
+        `is_requested` means that `request_records` has just succeeded.
         """
         with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
@@ -176,7 +190,8 @@ class SegmentStore:
             def read_device(locations: list[Location]) -> list[RawBlock]:
                 # Another thread's eviction would discard the pages that this one has requested.
                 with self._get_lock((key, "confirmation")):
-                    _evict_page_cache(file.fileno())
+                    if not is_requested:
+                        _evict_page_cache(file.fileno())
                     return list(read_records(file.fileno(), locations, _CONFIRMED_GAP_SIZE_BYTES))
 
             expected = {prefix: prefix for prefix in prefixes}

@@ -39,6 +39,8 @@ _INDEX_TIMEOUT_SECONDS = 1.0
 # The same holds for a slow device.
 _CONFIRMATION_TIMEOUT_SECONDS = 1.0
 _CONFIRMATION_THREAD_COUNT = 8
+# More references to one segment keep the device busy by themselves.
+_MAX_REQUESTED_COUNT = 8
 # After a timeout, no confirmation starts for this long. Reads that come too late confirm nothing,
 # but would saturate the device and delay every batch.
 # See journal/bugs/bug-slow-reads-starve-uploads.md.
@@ -128,12 +130,20 @@ class UploadStore:
         deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
 
         def confirm_payloads() -> None:
+            requested_numbers = set()
+            # An old fleet's references are in many segments, which the device can read at once.
+            for number, index in indexes.items() if len(indexes) > 1 else ():
+                if index is not None and len(prefixes[number]) <= _MAX_REQUESTED_COUNT:
+                    with contextlib.suppress(OSError):
+                        key = get_upload_segment(number)
+                        self._segments.request_records(key, index, prefixes[number])
+                        requested_numbers.add(number)
             for number, index in indexes.items():
                 if index is not None and time.monotonic() < deadline:
-                    key = get_upload_segment(number)
+                    key, is_requested = get_upload_segment(number), number in requested_numbers
                     with contextlib.suppress(OSError):
                         confirmed[number] = self._segments.confirm_records(
-                            key, index, prefixes[number]
+                            key, index, prefixes[number], is_requested
                         )
 
         if any(indexes.values()):

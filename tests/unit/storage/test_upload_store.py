@@ -3,7 +3,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from protoblend.protocol.uploads import compute_digest
 from protoblend.storage import uploads
+from protoblend.storage.segments import SegmentStore
+from tests.support.devices import damage_device, hide_timestamps
 from tests.support.scripted import Clock
 
 
@@ -35,7 +38,7 @@ async def test_a_device_that_missed_a_confirmation_is_not_read_for_a_while(monke
     monkeypatch.setattr(uploads, "_CONFIRMATION_TIMEOUT_SECONDS", 0.5)
     is_fast, reads = threading.Event(), []
 
-    def confirm_records(key, index, prefixes):
+    def confirm_records(key, index, prefixes, is_requested):
         reads.append(prefixes)
         is_fast.wait()
         return prefixes
@@ -50,3 +53,20 @@ async def test_a_device_that_missed_a_confirmation_is_not_read_for_a_while(monke
     clock.seconds += 6
     assert await store.find_absent([(1, 9)], 2) == []
     assert {8} not in reads
+
+
+@pytest.mark.parametrize("record_count", [1, 20])
+async def test_references_to_several_segments_are_read_from_the_device(
+    tmp_path, monkeypatch, record_count
+):
+    hide_timestamps(monkeypatch)
+    segments, references = SegmentStore(tmp_path), []
+    for number in (1, 2, 3):
+        payloads = (b"%d-%d" % (number, index) for index in range(record_count))
+        records = {compute_digest(payload): payload for payload in payloads}
+        segments.append(key := uploads.get_upload_segment(number), records)
+        segments.save_index(key)
+        references += (uploads.create_reference(number, digest) for digest in records)
+    damage_device(monkeypatch, tmp_path / "2.uploads", -1)
+    absent = await uploads.UploadStore(segments).find_absent([*references, (3, 7), (4, 7)], 5)
+    assert absent == [references[2 * record_count - 1], (3, 7), (4, 7)]
