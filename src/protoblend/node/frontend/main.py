@@ -6,7 +6,9 @@ It holds site connections and no cluster state, so losing it costs its clients o
 import asyncio
 import contextlib
 import gc
+import math
 import socket
+import sys
 import time
 from collections.abc import Iterable
 
@@ -43,9 +45,13 @@ _RESERVE_ACCEPT_DELAY_SECONDS = 0.5
 _FLOODED_HANDSHAKE_DELAY_SECONDS = 0.05
 # A large fleet's standby connections can wait until the sites that poll have their blends.
 _DELIVERY_HANDSHAKE_DELAY_SECONDS = 0.004
+# Until this long after a delivery, none is shed early: its site could then not leave a paused node.
+_DELIVERY_MARGIN_SECONDS = 5.0
 # From this many connections on, the sockets are polled at an interval, until half are left.
 _MIN_BATCHED_CONNECTION_COUNT = 4096
 _POLLER_INTERVAL_SECONDS = 0.05
+# A connection with a waiting poll has about 35 of Python's memory blocks.
+_BLOCKS_PER_CONNECTION = 50
 # Between two exchanges with the state process during a series of handshakes.
 _EXCHANGE_INTERVAL_SECONDS = 0.008
 
@@ -53,7 +59,8 @@ _EXCHANGE_INTERVAL_SECONDS = 0.008
 class FrontEndServer:
     def __init__(self, bundle: NodeBundle, settings: messages.FrontEndSettings) -> None:
         self._tls = load_public_key_pair(bundle)
-        self._key_version, self._exchange_time = 0, 0.0
+        self._key_version = 0
+        self._exchange_time = self._delivery_time = -math.inf
         self._connections: dict[HttpConnection, None] = {}
         self._state = StateClient(self._handle_status)
         self._admission = UploadAdmission()
@@ -78,6 +85,7 @@ class FrontEndServer:
         await channel.connect(connection)
         gc.freeze()
         collector = GarbageCollector(lambda: self._blends.is_delivering, lambda: False)
+        initial_block_count = sys.getallocatedblocks()
         maintenance_time = scan_time = 0.0
         while not (channel.closed.done() or self._blends.channel.closed.done()):
             await asyncio.wait([channel.closed], timeout=messages.STATUS_INTERVAL_SECONDS)
@@ -93,7 +101,8 @@ class FrontEndServer:
             if now > scan_time:
                 scan_time = now + _IDLE_SCAN_INTERVAL_SECONDS
                 _enforce_timeouts(self._connections, now)
-                await collector.collect_old_objects()
+                block_count = _BLOCKS_PER_CONNECTION * len(self._connections)
+                await collector.collect_old_objects(2 * initial_block_count + block_count)
 
     def _start_connection(self, accepted: socket.socket) -> None:
         # A poll takes several messages, each of which would wait for an iteration's handshakes.
@@ -148,7 +157,11 @@ class FrontEndServer:
             self._admission.is_flooded * _FLOODED_HANDSHAKE_DELAY_SECONDS,
             self._blends.is_delivering * _DELIVERY_HANDSHAKE_DELAY_SECONDS,
         )
-        listener.overload_seconds = status.overload_seconds
+        now = time.monotonic()
+        if self._blends.is_delivering:
+            self._delivery_time = now
+        is_after_delivery = now < self._delivery_time + _DELIVERY_MARGIN_SECONDS
+        listener.overload_seconds = math.inf if is_after_delivery else status.overload_seconds
         if count >= _MIN_BATCHED_CONNECTION_COUNT:
             self._poller.interval_seconds = _POLLER_INTERVAL_SECONDS
         elif count < _MIN_BATCHED_CONNECTION_COUNT / 2:

@@ -25,6 +25,7 @@ from protoblend.serving.http.listener import (
     bind_socket,
     choose_listen_host,
     get_max_connection_count,
+    resize_backlog,
 )
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.channel import Channel
@@ -144,7 +145,7 @@ class FrontEndPool:
         self._bundle = bundle
         self._initial_count = self._count = choose_front_end_count(bundle.config)
         self._has_grown = asyncio.Event()
-        self._accepting_count = max(get_cpu_count(), _MIN_ACCEPTING_COUNT)
+        self._cpu_count = get_cpu_count()
         self._overload_start_time = time.monotonic()
         self._handle_call = handle_call
         self._metrics = metrics
@@ -201,6 +202,9 @@ class FrontEndPool:
             closes_at=record.closes_at if record else 0.0,
             overload_seconds=self._measure_overload_seconds(),
         )
+        if accepting and not self._is_draining:
+            process_count = min(len(accepting), self._cpu_count)
+            resize_backlog(self._listener, status.overload_seconds, process_count)
         for front_end in self._front_ends:
             is_accepting = front_end in accepting or not front_end.report
             front_end.send_status(msgspec.structs.replace(status, is_accepting=is_accepting))
@@ -234,7 +238,7 @@ class FrontEndPool:
         """Each new connection wakes all of these."""
         serving = [front_end for front_end in self._front_ends if front_end.report]
         serving.sort(key=lambda front_end: front_end.connection_count // _ACCEPTING_STEP_COUNT)
-        return serving[: self._accepting_count]
+        return serving[: max(self._cpu_count, _MIN_ACCEPTING_COUNT)]
 
     def _measure_overload_seconds(self) -> float:
         now = time.monotonic()

@@ -32,6 +32,11 @@ logger = logging.getLogger(__name__)
 
 # The kernel lowers this to net.core.somaxconn.
 _BACKLOG = 65535
+# A process empties the backlog within `_DEFERRAL_DELAY_SECONDS`, and deferring and shedding a
+# connection costs a tenth of a handshake. In a lasting overload that would take all of its time, so
+# the backlog then has this length for each process. The kernel drops the other attempts.
+_SHORT_BACKLOG_LENGTH = 320
+_MIN_LASTING_OVERLOAD_SECONDS = 2.0
 # A handshake takes 0.5 ms with X25519, and 5 ms where the client prefers P-384.
 _MAX_HANDSHAKES_PER_ITERATION = 32
 # On a slow or shared core, that many would delay requests on open connections until they time out.
@@ -102,6 +107,11 @@ async def bind_socket(host: str, port: int) -> socket.socket:
                     f"cannot listen on {host} port {port}: {error.strerror}"
                 ) from None
         await asyncio.sleep(_BIND_RETRY_SECONDS)
+
+
+def resize_backlog(server: socket.socket, overload_seconds: float, process_count: int) -> None:
+    is_lasting = overload_seconds > _MIN_LASTING_OVERLOAD_SECONDS
+    server.listen(_SHORT_BACKLOG_LENGTH * process_count if is_lasting else _BACKLOG)
 
 
 def serve_protocol(

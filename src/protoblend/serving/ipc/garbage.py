@@ -33,8 +33,9 @@ class GarbageCollector:
             gc.collect(0)
         gc.freeze()
 
-    async def collect_old_objects(self) -> None:
-        limit = _FULL_COLLECTION_GROWTH * self._block_count
+    async def collect_old_objects(self, expected_block_count: int = 0) -> None:
+        """A heap of up to `expected_block_count` blocks needs no collection."""
+        limit = max(_FULL_COLLECTION_GROWTH * self._block_count, expected_block_count)
         if not (self._is_busy() or self._is_close_near()) and sys.getallocatedblocks() > limit:
             start_time = time.monotonic()
             gc.unfreeze()

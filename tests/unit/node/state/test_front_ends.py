@@ -77,6 +77,7 @@ def send_statuses(monkeypatch):
     def send(connection_counts, site_count=400_000, front_end_count=msgspec.UNSET):
         bundle = Mock(config=Mock(front_end_count=front_end_count, aggregators=[]))
         pool = FrontEndPool(bundle, None, None, Mock())
+        pool._listener = Mock()
         pool._front_ends = [Mock(connection_count=n, deferral_time=-99) for n in connection_counts]
         options = {"is_outage_shared": False, "is_cut_off": False}
         pool.send_statuses(None, None, frozenset(), site_count=site_count, **options)

@@ -3,7 +3,9 @@ import contextlib
 import itertools
 import os
 import socket
+import struct
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -149,6 +151,18 @@ async def test_slow_handshakes_do_not_share_an_iteration(connect_clients):
     _, accepted = connect_clients(64, handshake_seconds=0.05)
     await run_iterations(3)
     assert 1 <= len(accepted) <= 3
+
+
+def test_the_backlog_is_short_only_during_a_lasting_overload():
+    def read_max_length(*arguments):
+        listener.resize_backlog(server, *arguments)
+        info = server.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
+        return struct.unpack_from("I", info, 28)[0]
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        full_length = min(int(Path("/proc/sys/net/core/somaxconn").read_text()), 65535)
+        lengths = [read_max_length(seconds, 2) for seconds in (1, 3, 0)]
+    assert lengths == [full_length, min(640, full_length), full_length]
 
 
 @pytest.mark.xfail(
