@@ -100,7 +100,20 @@ new side has the other changes of 0.4.0 too, and the last two runs with labels h
 The memory misses the goal of no increase. On 60,000 rows, the peak was 71.0 MiB in 0.3.1, 73.4 just before this reader,
 and 73.4 with it, so the cause lies elsewhere.
 
+[Label requests](label-requests.md) later raised the peak of the counted rows to 86 MiB. Counting them by batch brought it back to 75, in three alternating runs:
+
+| A million rows of 16 features | 0.3.1 | 0.4.0 |
+|---|---|---|
+| Counted: CPU seconds | 82.5, 83.2, 92.0 | 82.4, 64.3, 73.4 |
+| Counted: peak MiB | 74, 74, 74 | 75, 75, 75 |
+| Labelled: CPU seconds | 94.0, 96.4, 90.9 | 105.1, 86.8, 95.1 |
+| Labelled: peak MiB | 85, 84, 84 | 100, 99, 99 |
+
+With smaller writes of rows, two more runs of the counted rows had 73.9 and 73.4 MiB, against 71.7 and 73.8. The labelled rows had 97.8 against 82.2, and so miss the goal.
+The [log of blocks](block-log.md) takes 8 of those 15 MiB, and the rest was not located. The imported modules take 1 MiB more than in 0.3.1.
+
 ## Other seeds
 
 On the seeds 7,310,000 to 7,409,999, all 20,000 ordinary streams were complete, and 3 of 80,000 hostile ones were misread.
-Each has a later header such as `11,people,10` and no time column, which is the documented limit above.
+Each has a later header such as `11,people,10` and no time column, which is the documented limit above. So has the one misread stream of
+the seeds 9,000,000 to 9,099,999.
