@@ -32,9 +32,9 @@ without `after`.
 
 **The client** follows rules 1, 5 to 8 and 10 to 12 of [the API](../docs/api.md#writing-a-client): it
 connects to the owner and the standby, repeats a poll every 40 s, watches a late owner, hedges and
-backs off. Its only key share is X25519, and the nodes keep their host's TLS settings. It verifies
-certificates, but not their cutoff and revocation names. It sends no deltas, gzip or JSON, never reports a
-`deviations_key`, and keeps hedging after a timeout.
+backs off. By default it follows them as version 0.3.1 stated them; `--client documented` also uses `expected_blend_seconds`. Its only key share is X25519, and the nodes keep their host's TLS settings. It verifies
+certificates, but not their cutoff and revocation names. It sends no deltas, gzip or JSON, and never reports a
+`deviations_key`. Until 59e9e38a it kept hedging after a timeout, against rule 12.
 
 **Open loop.** Each upload has a scheduled time, and starts then whatever is still in flight. Its
 latency includes the request for the open round, handshakes, refusals and timeouts. A blend's latency
@@ -97,12 +97,24 @@ Both rates overload the nodes, which then also pay for each retry, so a lower of
 more receipts. Over 1% of the uploads were still refused when the round closed, so the p99 is infinite.
 The driver's lag stayed below 30 ms.
 
-## Not reached
+## A driver that a restart does not saturate
 
-- No run had more than 400,000 sites, and that size ran only its first round, without a fault.
-- A pause ran with at most 100,000 sites. A kill, a restart and a reconnection ran with 8,000, on a
-  busy machine, which shows only that they work. So did every later round, with at most 20,000.
-- No run offered more than 8,000 uploads a second.
-- The driver may limit a restart of 400,000 sites. In small runs on a busy Intel Xeon, its whole CPU time was
-  about 1.5 ms for each handshake. That allows 13,000 a second on 20 cores, which is about what 12 cores
-  of nodes accept. Read the lag that is printed beside each round before trusting such a figure.
+With OpenSSL 3.0, a restart of 400,000 sites saturated the driver's 20 cores, and its lag reached 10 s. Three changes were measured only together, in one run:
+the lag's p50 was 2 ms, its p99 2.7 s and its maximum 5.1 s, while the nodes were 95% busy.
+
+- TLS starts only once TCP has connected, so a refused attempt costs no key share.
+- The driver also compiles against BoringSSL, such as Debian's `android-libboringssl-dev`, with its paths in `CXXFLAGS`. That halved the driver's memory too, from 15.5 to 7.5 GiB.
+- It stops hedging after a timeout.
+
+Before a handshake, BoringSSL reports a failed verification, so the first version took a shed connection for an invalid certificate, and ignored rule 10.
+
+## Separate machines
+
+`--node`, `--site-range` and `--report` run the three parts of a test apart. They coordinate through a start time and the cluster's own rounds, and the report
+merges the records and applies every check. A machine has one source address, so its sites times their connections to one node must stay within its
+ephemeral ports. With 16,384 ports, 48 machines ran a million sites.
+
+## The last close was too easy
+
+A run ended with a close that no uploads followed, although a real fleet starts its next round at once. [That doubled the p99](time-table.md).
+`--overlap-seconds` continues the uploads. It is off by default only so that earlier commands measure the same traffic: turn it on for any new figure.

@@ -59,7 +59,10 @@ def print_perf_report(path, sort_keys):
 def main():
     prefix, bundle_directory, start_time, seconds = sys.argv[1:]
     time.sleep(max(float(start_time) - time.time(), 0))
-    paths = record_profiles(prefix, find_node_pid(Path(bundle_directory)), seconds)
+    if (node_pid := find_node_pid(Path(bundle_directory))) is None:
+        print(f"no profile, because no node runs from {bundle_directory}")
+        return
+    paths = record_profiles(prefix, node_pid, seconds)
     for sort_keys in ("dso", "dso,symbol"):
         print_perf_report(f"{prefix}.perf", sort_keys)
     Path(f"{prefix}.perf").unlink(missing_ok=True)
