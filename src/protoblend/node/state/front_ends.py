@@ -5,6 +5,7 @@ them than the node has cores, and only the emptiest accept. See journal/front-en
 """
 
 import asyncio
+import contextlib
 import math
 import os
 import secrets
@@ -51,6 +52,10 @@ _MAX_CONNECTIONS_PER_SITE = 2
 _MIN_ACCEPTING_COUNT = 2
 # A front end keeps accepting until it has this many more connections than another.
 _ACCEPTING_STEP_COUNT = 1024
+# A front end with this many connections has work for a core after each close.
+_MIN_BUSY_CONNECTION_COUNT = 2048
+# Linux divides a process's share of a core by this for each step of niceness.
+_WEIGHT_RATIO = 1.25
 # An overload ends after this long without a deferred handshake.
 _OVERLOAD_TIMEOUT_SECONDS = 5.0
 
@@ -87,6 +92,7 @@ class FrontEnd:
         # None until the process serves.
         self.report: messages.FrontEndReport | None = None
         self.deferral_time = -math.inf
+        self._extra_niceness = 0
         self._handle_call = handle_call
         self._metrics = metrics
         self._calls: dict[int, SiteCall] = {}
@@ -99,6 +105,13 @@ class FrontEnd:
         """Also kills the process if it has left too many statuses unanswered."""
         self.channel.send_message(status)
         self.process.count_ping()
+
+    def lower_priority(self, extra_niceness: int) -> None:
+        """Raise the niceness to that much above its initial one. Lowering it needs privileges."""
+        if self.report and (step := extra_niceness - self._extra_niceness) > 0:
+            self._extra_niceness, pid = extra_niceness, self.process.pid
+            with contextlib.suppress(ProcessLookupError):
+                os.setpriority(os.PRIO_PROCESS, pid, os.getpriority(os.PRIO_PROCESS, pid) + step)
 
     def send_reply(self, call_id: int, reply: messages.Reply) -> None:
         del self._calls[call_id]
@@ -188,6 +201,7 @@ class FrontEndPool:
     ) -> None:
         """`record` is that of the open round, if it is known."""
         self._add_front_ends(site_count)
+        self._limit_cpu_share()
         accepting = self._choose_accepting_front_ends()
         status = messages.Status(
             record.round if record else -1,
@@ -233,6 +247,17 @@ class FrontEndPool:
         if count > self._count:
             self._count = count
             self._has_grown.set()
+
+    def _limit_cpu_share(self) -> None:
+        """However many front ends the descriptors need, they compete like one for each core.
+
+        Otherwise they starve the kernel after a close. See journal/delivery-path.md.
+        """
+        counts = (front_end.connection_count for front_end in self._front_ends)
+        busy_count = sum(count >= _MIN_BUSY_CONNECTION_COUNT for count in counts)
+        extra_niceness = round(math.log(max(busy_count / self._cpu_count, 1), _WEIGHT_RATIO))
+        for front_end in self._front_ends:
+            front_end.lower_priority(extra_niceness)
 
     def _choose_accepting_front_ends(self) -> list[FrontEnd]:
         """Each new connection wakes all of these."""

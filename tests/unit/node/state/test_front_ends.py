@@ -99,3 +99,22 @@ def test_only_the_emptiest_front_ends_accept(send_statuses):
 def test_each_full_front_end_adds_one_if_the_fleet_needs_it(send_statuses, options, expected_count):
     pool, _ = send_statuses([17_000, 19_000, 18_000, 16_999], **options)
     assert pool._count == expected_count
+
+
+@pytest.mark.parametrize(
+    ("connection_counts", "expected"), [([9000] * 4, 0), ([100] * 24, 0), ([9000] * 24 + [0], 8)]
+)
+def test_many_busy_front_ends_weigh_as_much_as_one_for_each_core(
+    send_statuses, connection_counts, expected
+):
+    pool, _ = send_statuses(connection_counts)
+    assert {each.lower_priority.call_args.args for each in pool._front_ends} == {(expected,)}
+
+
+async def test_the_niceness_of_a_front_end_only_rises():
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as child:
+        front_end = FrontEnd(ChildProcess("front end", child.pid, Mock()), None, None, 1)
+        front_end.report = messages.FrontEndReport(0, {})
+        for extra_niceness in (2, 3, 3, 1):
+            front_end.lower_priority(extra_niceness)
+        assert os.getpriority(os.PRIO_PROCESS, child.pid) == min(os.nice(0) + 3, 19)
