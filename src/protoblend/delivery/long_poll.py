@@ -36,6 +36,8 @@ logger = logging.getLogger(__name__)
 _COMPUTE_TIMEOUT_SECONDS = 30.0
 # Other work runs after this many polls.
 MAX_BATCH_SIZE = 256
+# Far more than the sockets that are read in between, so that blends overtake queued watches.
+_MAX_SEND_COUNT = 2048
 _MIN_LAZY_WAIT_SECONDS = 1.0
 # A computation that takes longer may wait for a disk, and not for a core.
 _MAX_DUE_SECONDS = 20.0
@@ -418,9 +420,9 @@ class LongPolls:
             self._ready.append((poll, reader, row))
 
     def _send_ready_blends(self) -> None:
-        if len(self._ready) > MAX_BATCH_SIZE:
+        if len(self._ready) > _MAX_SEND_COUNT:
             self._loop.call_soon(self._send_ready_blends)
-        for _ in range(min(len(self._ready), MAX_BATCH_SIZE)):
+        for _ in range(min(len(self._ready), _MAX_SEND_COUNT)):
             poll, reader, row = self._ready.popleft()
             if poll.is_pending:
                 self._answer_poll(poll, reader.read_encoded_blend(row))
