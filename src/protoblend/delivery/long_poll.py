@@ -34,10 +34,11 @@ logger = logging.getLogger(__name__)
 
 # A blend that exists is awaited for at least this long, whatever the poll's `wait` is.
 _COMPUTE_TIMEOUT_SECONDS = 30.0
-# Other work runs after this many polls.
+# The state process does other work after this many checks.
 MAX_BATCH_SIZE = 256
-# Far more than the sockets that are read in between, so that blends overtake queued watches.
-_MAX_SEND_COUNT = 2048
+# Of CPU time. Far more than the reads in between take, so that blends overtake queued watches.
+_MAX_SEND_SECONDS = 0.1
+_SENDS_PER_CLOCK_READ = 64
 _MIN_LAZY_WAIT_SECONDS = 1.0
 # A computation that takes longer may wait for a disk, and not for a core.
 _MAX_DUE_SECONDS = 20.0
@@ -420,12 +421,16 @@ class LongPolls:
             self._ready.append((poll, reader, row))
 
     def _send_ready_blends(self) -> None:
-        if len(self._ready) > _MAX_SEND_COUNT:
+        if len(self._ready) > _SENDS_PER_CLOCK_READ:
             self._loop.call_soon(self._send_ready_blends)
-        for _ in range(min(len(self._ready), _MAX_SEND_COUNT)):
-            poll, reader, row = self._ready.popleft()
-            if poll.is_pending:
-                self._answer_poll(poll, reader.read_encoded_blend(row))
+        ready, deadline = self._ready, time.thread_time() + _MAX_SEND_SECONDS
+        while ready:
+            for _ in range(min(len(ready), _SENDS_PER_CLOCK_READ)):
+                poll, reader, row = ready.popleft()
+                if poll.is_pending:
+                    self._answer_poll(poll, reader.read_encoded_blend(row))
+            if time.thread_time() >= deadline:
+                break
         if self._counts.has_backlog and not self._counts.sent_count:
             self._send_counts()
 
