@@ -90,6 +90,20 @@ deviations. The effect on counts was not measured.
 | An encoder counts as affine within 1% | A logarithm passed for some classes, and its noise no longer followed the embeddings' spread. The limit is 0.1% |
 | Find the step from the ratios of a feature's gaps | Not built. Two values show no step, so it would have been one more rule |
 
+## Found by a review
+
+Each case has an expected failure.
+
+| Case | Before | Now | Exact mean |
+|---|---|---|---|
+| Blocks identified from one upload: two features of three values, their sum and their difference | 42% | 51% | 35% |
+| The same: 16 values in 8 proportional columns, and in 32 | 23%, 62% | 52%, 99% | 7% |
+| Bias of 600 nearly equal blocks of three rows, in standard deviations | under 0.04 | 0.39 | 0 |
+| Error of the common factor after 100 rerounded deletions: seeds 0 to 2, and 16 to 47 | 0.16 on 16 seeds | 0.32, 0.61 | 0 |
+
+The identifications rest on up to 150 blocks each. The bound on `m` holds for each feature alone. A column that follows from others
+adds uploads but no exact means, so with enough of them the mask can be inverted by trying every block.
+
 ## What no mask can do
 
 **Replays with other times.** Take four distinct integer rows. In one history, a room gives `a, b, c` in one hour and `a, b, d` in the next, and so on.

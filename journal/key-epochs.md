@@ -47,6 +47,18 @@ the start time, the announced cutoff, and whether the pass is the last.
 - A rotation without a quorum cannot reserve its time, and takes it from the nodes' clocks. If it is interrupted, the next one
   follows it only if it runs in the same directory, or reaches a node that took its keys.
 
+## `renewal_exceeds_825_days` stays open
+
+Take a renewal 700 days after the epoch, and one on the epoch's day with every clock 700 days fast. In the first, a period of 825 days that lasts two
+more years must start 605 days after the epoch. In the second, that start locks out every site. So the start stays, and `certificates renew` names
+`--use-clock`, with which the operator declares that the clocks are right.
+
+We first judged the case impossible. A review refuted that for two reasons:
+
+- The two histories have the same bytes only if the cluster was stopped for those 700 days. Rounds close on monotonic timers, so the
+  rounds since the epoch bound its age from below. Using that needs the epoch's round in the log, and was not built.
+- Until day 825, ending the period early needs no clock. That only postpones the choice, but would pass the test's renewal on day 365.
+
 ## What no rule can fix
 
 - **Certificates of 0.3.1 without a record.** The first rotation after the upgrade must follow them by a clock. It uses the
@@ -54,10 +66,6 @@ the start time, the announced cutoff, and whether the pass is the last.
   histories. In one, the clocks are right, and another directory issued a certificate yesterday. In the other, they are 30 days fast.
   The log and the directory have the same bytes, but the first needs a cutoff that locks out the second.
   In the same way, nothing shows an unrecorded certificate from a fast clock of 0.3.1.
-- **`renewal_exceeds_825_days`.** Take a renewal 700 days after the epoch, and one on the epoch's day with every clock 700 days fast. The command
-  reads the same bytes. In the first, a period of 825 days that lasts two more years must start 605 days after the epoch. In the second, that start
-  locks out every site. Ending the period early only postpones the choice to day 825. So the start stays, and `certificates renew` names
-  `--use-clock`, with which the operator declares that the clocks are right.
 - **`new_site_trusts_replaced_key`.** A site with an older `ca.pem` that has met no node has the same program, files and
   handshake as before the rotation, when it had to accept that key. The test asserts that either source of knowledge suffices.
 

@@ -13,6 +13,7 @@ from protoblend.admin.provisioning.renewal import report_long_validity
 from protoblend.config.generations import get_start_time
 from protoblend.protocol.admin import KeyEpoch
 from tests.support.certificates import DAY_SECONDS, set_released_clock
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.fixture
@@ -84,9 +85,16 @@ def test_a_clock_that_would_issue_an_expired_certificate_is_refused(directory):
         issue_certificate(load_authority(directory, 1.0))
 
 
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="renewal_exceeds_825_days")
+def test_a_renewed_certificate_is_valid_for_at_most_825_days(directory):
+    certificate = issue_certificate(load_authority(directory, time.time() + 365 * DAY_SECONDS))
+    with check_promise():
+        assert (certificate.not_valid_after_utc - certificate.not_valid_before_utc).days <= 825
+
+
 @pytest.mark.parametrize("age_days", [80, 365])
 def test_only_the_clock_option_limits_a_late_renewal_to_825_days(directory, caplog, age_days):
-    """The epoch may have this age, or every clock may be this fast. The command cannot tell."""
+    """The epoch may have this age, or every clock may be this fast."""
     authority = load_authority(directory, time.time() + age_days * DAY_SECONDS)
     report_long_validity(authority)
     default, shortened = map(

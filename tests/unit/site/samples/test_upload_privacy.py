@@ -12,10 +12,15 @@ from protoblend import SiteModel, create_encoder
 from protoblend.site.model.shared_mean import DAY_SECONDS
 from protoblend.site.samples import store as samples
 from protoblend.site.state.store import SiteStore
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.samples import Observer
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=reason)
 
 
 def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
@@ -159,6 +164,14 @@ def test_many_deletions_reveal_no_sample(history_name, signal_name):
     assert measure_error(HISTORIES[history_name], signal_name, seeds) > 0.35
 
 
+@expect_failure("common_factor_after_reroundings: the mask of some rows is small in that direction")
+def test_many_deletions_reveal_no_common_factor_of_three_fixed_sets_of_rows():
+    error = measure_error(HISTORIES["100 deletions, rerounded"], "common factor", range(3))
+    assert error > 0.3
+    with check_promise():
+        assert error > 0.35
+
+
 @pytest.mark.parametrize(
     ("values", "encoder"),
     [
@@ -179,6 +192,19 @@ def test_uploads_tell_fewer_guessable_blocks_apart_than_their_exact_means(values
     assert rate < exact_rate
 
 
+@expect_failure("derived_columns_identify_blocks: each column is masked and rounded alone")
+def test_derived_columns_tell_no_more_guessable_blocks_apart_than_their_exact_means():
+    rows = np.array([*itertools.product([1, 2, 3], repeat=2)]) @ [[1, 0, 1, 1], [0, 1, 1, -1]]
+    prototypes, sums = set(), set()
+    for block in itertools.combinations(rows, 3):
+        model = SiteModel(create_encoder(4))
+        model.add_samples(block, [1] * 3)
+        prototypes.add(model.build_upload().prototypes)
+        sums.add(tuple(sum(block)))
+    with check_promise():
+        assert len(prototypes) <= len(sums)
+
+
 def test_blocks_with_one_mean_have_noise_in_proportion_to_their_spread():
     for spread in 10, 1000:
         rows = 5000 + spread * np.random.default_rng(0).normal(size=(3, 256))
@@ -197,6 +223,16 @@ def test_weights_do_not_bias_the_mean_of_skewed_rows():
         errors.append(model.build_upload().get_prototypes().mean() - rows.mean())
     # Without the correction for exterior angles, the mean falls by 0.04.
     assert abs(np.mean(errors)) < 0.01
+
+
+@expect_failure("equal_blocks_bias_prototype: nearly equal blocks have the same mask")
+def test_nearly_equal_blocks_do_not_bias_the_mean():
+    rows, model = np.tile([[0.0], [0.1], [1.0]], (600, 16)), SiteModel(create_encoder(16))
+    rows += np.random.default_rng(0).normal(0, 1e-3, rows.shape)
+    model.add_samples(rows, [1] * len(rows))
+    mean = model.build_upload().get_prototypes().mean()
+    with check_promise():
+        assert mean == pytest.approx(rows.mean(), abs=0.015)
 
 
 @pytest.mark.parametrize("refusal", ["exception", "nan"])
