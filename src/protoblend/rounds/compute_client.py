@@ -6,6 +6,7 @@ applies. So it needs no access to the log, and losing it costs only its computed
 
 import asyncio
 import contextlib
+import pickle
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -32,6 +33,9 @@ _Result = TypeVar("_Result")
 _MAX_SILENT_PING_COUNT = round(2.0 / PING_INTERVAL_SECONDS)
 # A call waits this long for a compute process that is starting.
 _START_TIMEOUT_SECONDS = 20.0
+# A smaller fleet's uploads are read in a fraction of a second.
+_MIN_PRELOADED_SITE_COUNT = 32768
+_PRELOADED_SITES_PER_STEP = 65536
 _UNRESPONSIVE_REASON = "the compute process of this node does not answer"
 
 
@@ -118,14 +122,29 @@ class ComputeClient:
             self._entries.append(entry)
 
     async def _send_updates(self, process: ChildProcess) -> None:
+        may_preload = True
         while True:
             conditions = self._conditions
             with contextlib.suppress(ProblemError):
                 await self._update_copy(is_forced=True)
                 process.record_answer()
                 self._silent_ping_count = 0
+                if may_preload and (state := self._follower.current_state):
+                    may_preload = False
+                    spawn_task(self._request_preload(state))
             if conditions is self._conditions:
                 await self._update_signal.wait(2 * PING_INTERVAL_SECONDS)
+
+    async def _request_preload(self, state: ClusterState) -> None:
+        """Most uploads of a checkpoint are unchanged, and the process is idle until a copy."""
+        if self._copied_state is None and len(state.sites) >= _MIN_PRELOADED_SITE_COUNT:
+            uploads, parts = state.latest_uploads, []
+            for start in range(0, len(uploads.rows), _PRELOADED_SITES_PER_STEP):
+                sites = slice(start, start + _PRELOADED_SITES_PER_STEP)
+                parts.append(uploads.select_recent_columns(sites, state.round - 1))
+                await asyncio.sleep(0)
+            request = messages.PreloadUploads(state.open_round.record, pickle.dumps(parts))
+            await self.call_directly(request, type(None))
 
     async def _update_copy(self, *, is_forced: bool = False) -> bool:
         """Return whether the process now has the follower's state. Raises `UnavailableError`."""

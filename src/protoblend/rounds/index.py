@@ -42,6 +42,9 @@ class ReceiptIndex(NamedTuple):
         """A batch of consecutive results reads few segments, and adjacent records."""
         return rows.take(np.lexsort((self.positions[rows], self.payload_rounds[rows])))
 
+    def select_rows(self, rows: Rows) -> "ReceiptIndex":
+        return ReceiptIndex._make(column.take(rows) for column in self)
+
     def list_site_ids(self, rows: Rows) -> list[str]:
         return list(map(bytes.decode, self.site_ids[rows].tolist()))
 

@@ -9,6 +9,7 @@ read and described only once. See journal/sharded-inputs.md.
 import asyncio
 import collections
 import contextlib
+import logging
 import math
 import time
 from collections.abc import AsyncIterator, Callable
@@ -29,9 +30,9 @@ from protoblend.aggregation import (
 from protoblend.control.archive.manifests import ReceiptArchive
 from protoblend.control.archive.reader import LostRecordsError
 from protoblend.control.state.receipts import RoundReceipts
-from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.protocol.parameters import FIRST_REFERENCE_VERSION, REFERENCE_COUNT_PARAMETER
-from protoblend.protocol.rounds import Manifest, RoundRecord
+from protoblend.protocol.rounds import Manifest, ReceiptColumns, RoundRecord
 from protoblend.protocol.sketches import SPACE
 from protoblend.protocol.uploads import decode_canonical
 from protoblend.rounds.errors import LostUploadError, create_blend_expired_error
@@ -46,6 +47,8 @@ from protoblend.rounds.shards import NO_SHARDS, OWNER_RANK, STANDBY_RANK, ShardM
 from protoblend.rounds.state_copy import StateCopy
 from protoblend.runtime.tasks import release_gradually, spawn_task
 
+logger = logging.getLogger(__name__)
+
 _RECEIPTS_PER_STEP = 16384
 _UPLOADS_PER_STEP = 1024
 # After a restart, a step mostly waits for the busy event loops of two nodes.
@@ -56,6 +59,7 @@ _MAX_UPLOADS_PER_PREFETCH = 32768
 _MAX_SITE_COUNT_HELD_WHOLE = 16384
 # A replaced upload or an exclusion can add a reference.
 _REFERENCE_MARGIN = 1.2
+_PRELOAD_REFERENCE_MARGIN = 1.05
 # Prefetches are a second apart, or use 1% of a core, and become more frequent near the close.
 _PREFETCH_INTERVAL_SECONDS = 1.0
 _MIN_PREFETCH_INTERVAL_SECONDS = 0.05
@@ -110,6 +114,7 @@ class RoundInputs:
         self._partial_indexes: dict[int, _PartialIndex] = {}
         self._newest_index: tuple[RoundRecord, ReceiptIndex] | None = None
         self._previous_index: ReceiptIndex | None = None
+        self._preload: asyncio.Task[None] | None = None
         # The round, the receipt count and the shards of the last complete prefetch.
         self._prefetched_version: object = None
         self._selection_seconds = 0.0
@@ -163,6 +168,32 @@ class RoundInputs:
         self._has_backlog = len(rows) < len(all_rows)
         if is_complete and not self._has_backlog:
             self._prefetched_version = version
+
+    def start_preload(
+        self, record: RoundRecord, parts: list[ReceiptColumns], shards: ShardMask
+    ) -> None:
+        """Until a round is loaded, read the likely references and `shards` from the own disk."""
+
+        def select_rows() -> ReceiptIndex:
+            index = ReceiptIndex(
+                *map(np.concatenate, zip(*map(convert_columns, parts), strict=True))
+            )
+            is_reference = predict_references(record, index.sketches, _PRELOAD_REFERENCE_MARGIN)
+            rows = _append_shard_rows(np.flatnonzero(is_reference), index, is_reference, shards)
+            return merge_indexes([index.select_rows(rows)])
+
+        async def read_uploads() -> None:
+            index = self._previous_index = await asyncio.to_thread(select_rows)
+            rows = np.arange(len(index.site_ids))
+            try:
+                with contextlib.suppress(ProblemError):
+                    async for _ in self.iterate_uploads(index, rows, retain=True, is_local=True):
+                        pass
+            finally:
+                logger.info("preloaded %d of %d uploads", index.is_held.sum(), len(rows))
+
+        if parts:
+            self._preload = spawn_task(read_uploads())
 
     async def load_index(self, round_number: int) -> tuple[RoundRecord, ReceiptIndex]:
         """Return a closed round, or the open one as if it closed now. Raises `ProblemError`."""
@@ -219,10 +250,12 @@ class RoundInputs:
         self, index: ReceiptIndex, is_reference: NDArray[np.bool_], shards: ShardMask
     ) -> None:
         """After a restart, reading the references alone would read whole segments once more."""
+        if self._preload is not None:
+            self._preload.cancel()
+            self._preload = None
         rows = _copy_uploads(index, np.flatnonzero(is_reference), self._list_indexes())
         if len(rows) > _MIN_SINGLE_PASS_COUNT:
-            other_rows = np.flatnonzero(shards[index.shards] & ~is_reference)
-            rows = np.append(rows, other_rows[: _MAX_SINGLE_PASS_RATIO * len(rows)])
+            rows = _append_shard_rows(rows, index, is_reference, shards)
             with contextlib.suppress(UnavailableError):
                 await self.load_uploads(index, rows, retain=True)
 
@@ -234,9 +267,12 @@ class RoundInputs:
         return UploadColumns.concatenate([batch async for batch in batches])
 
     async def iterate_uploads(
-        self, index: ReceiptIndex, rows: Rows, *, retain: bool = False
+        self, index: ReceiptIndex, rows: Rows, *, retain: bool = False, is_local: bool = False
     ) -> AsyncIterator[UploadColumns]:
-        """Like `load_uploads`, in batches. With `retain`, `index` holds the uploads afterwards."""
+        """Like `load_uploads`, in batches. With `retain`, `index` holds the uploads afterwards.
+
+        With `is_local`, it also leaves out those that this node's disk does not supply.
+        """
         missing_rows, sources = rows[~index.is_held[rows]], self._list_indexes()
         for start in range(0, len(missing_rows), _RECEIPTS_PER_STEP):
             _copy_uploads(index, missing_rows[start : start + _RECEIPTS_PER_STEP], sources)
@@ -253,7 +289,7 @@ class RoundInputs:
         try:
             for start in range(0, len(rows), _UPLOADS_PER_STEP):
                 batch = rows[start : start + _UPLOADS_PER_STEP]
-                loads.append(spawn_task(self._read_uploads(index, batch, retain)))
+                loads.append(spawn_task(self._read_uploads(index, batch, retain, is_local)))
                 if len(loads) == _CONCURRENT_STEP_COUNT:
                     yield await loads.popleft()
             while loads:
@@ -262,9 +298,14 @@ class RoundInputs:
             for load in loads:
                 load.cancel()
 
-    async def _read_uploads(self, index: ReceiptIndex, rows: Rows, retain: bool) -> UploadColumns:
+    async def _read_uploads(
+        self, index: ReceiptIndex, rows: Rows, retain: bool, is_local: bool
+    ) -> UploadColumns:
         keys = index.list_payload_keys(rows)
-        payloads = await self._copy.read_uploads(keys, retain=retain)
+        if is_local:
+            payloads = await self._copy.read_local_uploads(keys)
+        else:
+            payloads = await self._copy.read_uploads(keys, retain=retain)
         rows = rows[[digest in payloads for _, digest in keys]]
         uploads = [decode_canonical(payloads[digest]) for _, digest in keys if digest in payloads]
         descriptions = describe_uploads(uploads)
@@ -317,3 +358,11 @@ def _copy_uploads(index: ReceiptIndex, rows: Rows, sources: list[ReceiptIndex]) 
     for source in sources:
         rows = rows if source is index else index.copy_uploads(rows, source)
     return rows
+
+
+def _append_shard_rows(
+    rows: Rows, index: ReceiptIndex, is_reference: NDArray[np.bool_], shards: ShardMask
+) -> Rows:
+    """The count has a limit, because a node that starts before the others owns all shards."""
+    other_rows = np.flatnonzero(shards[index.shards] & ~is_reference)
+    return np.append(rows, other_rows[: _MAX_SINGLE_PASS_RATIO * len(rows)])

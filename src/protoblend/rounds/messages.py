@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from protoblend.protocol.rounds import PayloadKey
+from protoblend.protocol.rounds import PayloadKey, RoundRecord
 from protoblend.rounds.board import BoardStatus
 from protoblend.rounds.owners import NodeProgress
 from protoblend.serving.ipc.messages import Failure
@@ -40,6 +40,14 @@ class UpdateState(Call):
     snapshot: bytes
     entries: list[bytes]
     conditions: NodeConditions
+
+
+class PreloadUploads(Call):
+    """During the first replay of the log: the uploads that the newest round probably has."""
+
+    record: RoundRecord
+    # A pickled list of `ReceiptColumns`.
+    columns: bytes
 
 
 class RequestBlends(Call):
@@ -129,7 +137,15 @@ class SubmitCommand(Call):
     command: bytes
 
 
-ComputeCall = UpdateState | RequestBlends | FindBlend | ExplainBlend | HashBlends | AnswerNode
+ComputeCall = (
+    UpdateState
+    | PreloadUploads
+    | RequestBlends
+    | FindBlend
+    | ExplainBlend
+    | HashBlends
+    | AnswerNode
+)
 StateCall = (
     ComputeStatus | FailRequests | ReadUploads | FindReadOrder | ReadManifest | SubmitCommand
 )

@@ -31,7 +31,7 @@ class StateCopy:
         self.conditions = messages.NodeConditions()
         self.owners = Owners()
         self._channel = channel
-        self._read_local_uploads = read_local_uploads
+        self.read_local_uploads = read_local_uploads
 
     @property
     def state(self) -> ClusterState:
@@ -65,7 +65,7 @@ class StateCopy:
     async def read_uploads(self, keys: list[PayloadKey], *, retain: bool) -> dict[bytes, bytes]:
         """Return the payloads by digest, except lost ones. Raises `UnavailableError`."""
         is_bulk = len(keys) >= _MIN_DIRECT_READ_COUNT
-        payloads = await self._read_local_uploads(keys) if is_bulk else {}
+        payloads = await self.read_local_uploads(keys) if is_bulk else {}
         if missing_keys := [key for key in keys if key[1] not in payloads]:
             request = messages.ReadUploads(missing_keys, retain)
             payloads |= await self._channel.call(request, dict[bytes, bytes])

@@ -1,6 +1,7 @@
 """A node that holds a part of a round computes the blends of the whole round."""
 
 import asyncio
+import functools
 import math
 import time
 
@@ -35,7 +36,7 @@ from protoblend.rounds.index import convert_columns, merge_indexes
 from protoblend.rounds.inputs import RoundInputs
 from protoblend.rounds.loaded import LoadedRound
 from protoblend.rounds.pool import ComputePool
-from protoblend.rounds.shards import STANDBY_RANK, compute_shard, get_shard_map
+from protoblend.rounds.shards import NO_SHARDS, STANDBY_RANK, compute_shard, get_shard_map
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 from protoblend.storage.segments import SegmentKey
 from tests.support.cluster import wait_until
@@ -173,6 +174,23 @@ async def test_a_restarted_node_reads_the_references_and_its_shards_in_one_pass(
     data = await node.inputs.load_round(1, node.ranks < STANDBY_RANK)
     own_site_ids = {site_id for site_id in SITE_IDS if node.get_rank(site_id) < STANDBY_RANK}
     assert len(node.read_digests) == len(own_site_ids | data.references.keys()) > REFERENCE_COUNT
+
+
+async def test_after_a_preload_only_the_uploads_that_have_changed_since_are_read(cluster):
+    node, state = Node(cluster, "c"), cluster.nodes["c"].follower.state
+    node.copy.read_local_uploads = functools.partial(node.read_uploads, retain=False)
+    parts = [state.latest_uploads.select_recent_columns(slice(i, i + 99), 0) for i in (0, 99)]
+    record = msgspec.structs.replace(state.open_round.record, parameters={})
+    node.inputs.start_preload(record, parts, NO_SHARDS)
+    await node.inputs._preload
+    assert len(node.read_digests) == len(SITE_IDS)
+    await commit_uploads(cluster, SITE_IDS[:7], sequence=2)
+    await cluster.close_round()
+    blends = await (await node.load_round()).compute_blends(SITE_IDS)
+    assert len(node.read_digests) == len(SITE_IDS) + 7
+    assert set(blends) == set(
+        await (await Node(cluster, "c").load_round()).compute_blends(SITE_IDS)
+    )
 
 
 async def test_a_lost_upload_costs_other_sites_their_blends_only_if_it_is_a_reference(cluster):

@@ -3,8 +3,9 @@
 from collections.abc import Iterable
 
 import msgspec
+import numpy as np
 
-from protoblend.control.state.tables import Layout, SiteRows
+from protoblend.control.state.tables import Indexes, Layout, SiteRows
 from protoblend.protocol.rounds import ReceiptColumns
 
 
@@ -43,6 +44,14 @@ class LatestUploads(SiteRows):
         """Return the latest uploads of `site_ids` whose payloads are from that round or later."""
         sites = self.find_sites(site_ids)
         sites = sites[self.rows["payload_round"][sites] >= max(min_payload_round, 1)]
+        return self._take_columns(sites)
+
+    def select_recent_columns(self, sites: slice, min_round: int) -> ReceiptColumns:
+        """Return the latest uploads of those `sites` that have a receipt from that round on."""
+        is_recent = self.rows["round"][sites] >= max(min_round, 1)
+        return self._take_columns(sites.start + np.flatnonzero(is_recent))
+
+    def _take_columns(self, sites: Indexes) -> ReceiptColumns:
         rows, names = self.rows.take(sites), self.names.sites.encode_values(sites)
         return ReceiptColumns(names, rows["digest"], rows["sketch"], rows["payload_round"])
 

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import gc
+import pickle
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
@@ -36,6 +37,7 @@ from protoblend.rounds.pool import ComputePool, KernelCheck
 from protoblend.rounds.recomputer import BlendRecomputer
 from protoblend.rounds.results import RoundResults
 from protoblend.rounds.scheduler import Scheduler
+from protoblend.rounds.shards import get_shard_map
 from protoblend.rounds.state_copy import StateCopy, UploadReader
 from protoblend.runtime.cpus import get_cpu_count
 from protoblend.runtime.memory import release_free_memory
@@ -177,6 +179,10 @@ class ComputeServer:
             case messages.UpdateState():
                 self._copy.apply_update(call)
                 self.record_progress()
+            case messages.PreloadUploads():
+                shard_map = get_shard_map(frozenset(self._copy.owners.live_nodes))
+                shards = shard_map.select_shards(self._bundle.config.node.name)
+                self._inputs.start_preload(call.record, pickle.loads(call.columns), shards)
             case messages.RequestBlends():
                 self._blends.request_blends(call.round, call.site_ids)
             case messages.FindBlend():
