@@ -7,7 +7,7 @@ nodes of 4 cores, which is half of the time that P4 allows.
 
 ## Where the time goes
 
-A profile of a front end under `benchmarks/handshakes.py`, with X25519 and OpenSSL 3.0, gave 52% to OpenSSL
+A profile of a front end under `benchmarks/handshakes.py` of commit b5916678, with X25519 and OpenSSL 3.0, gave 52% to OpenSSL
 and its allocations, 24% to the kernel and 21% to Python.
 
 An earlier trial had concluded that neither the CA store nor tickets matter ([node-speed.md](node-speed.md)).
