@@ -75,6 +75,11 @@ def choose_front_end_count(config: NodeConfig) -> int:
     return max(count, 1)
 
 
+def _get_capacity() -> float:
+    """Return the connection count from which a front end counts as full."""
+    return _FULL_FRACTION * get_max_connection_count()
+
+
 class FrontEnd:
     """One front-end process, and its calls that have no reply yet."""
 
@@ -240,7 +245,7 @@ class FrontEndPool:
         """Keep the initial number of front ends that are not full, unless the count is set."""
         if self._bundle.config.front_end_count is not msgspec.UNSET:
             return
-        capacity = _FULL_FRACTION * get_max_connection_count()
+        capacity = _get_capacity()
         full_count = sum(each.connection_count >= capacity for each in self._front_ends)
         max_full_count = math.ceil(_MAX_CONNECTIONS_PER_SITE * site_count / capacity)
         count = min(self._initial_count + min(full_count, max_full_count), _MAX_COUNT)
@@ -262,6 +267,8 @@ class FrontEndPool:
     def _choose_accepting_front_ends(self) -> list[FrontEnd]:
         """Each new connection wakes all of these."""
         serving = [front_end for front_end in self._front_ends if front_end.report]
+        capacity = _get_capacity()
+        serving = [each for each in serving if each.connection_count < capacity] or serving
         serving.sort(key=lambda front_end: front_end.connection_count // _ACCEPTING_STEP_COUNT)
         return serving[: max(self._cpu_count, _MIN_ACCEPTING_COUNT)]
 

@@ -209,9 +209,19 @@ class Listener:
         self._loop.call_later(seconds, self._resume_accepting)
 
     def _resume_accepting(self) -> None:
-        if self._server.fileno() >= 0:
+        if self._server.fileno() < 0:
+            return
+        if self._queue or self._has_free_descriptor():
             self._watch_socket()
             self._accept_connections()
+        else:
+            self._loop.call_later(_RETRY_SECONDS, self._resume_accepting)
+
+    def _has_free_descriptor(self) -> bool:
+        """Return whether a new connection would get one that is not reserved."""
+        with contextlib.suppress(OSError), self._server.dup() as duplicate:
+            return duplicate.fileno() < self._max_descriptor
+        return False
 
     def _accept_connections(self) -> None:
         now = time.monotonic()

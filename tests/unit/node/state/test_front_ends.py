@@ -93,6 +93,13 @@ def test_only_the_emptiest_front_ends_accept(send_statuses):
 
 
 @pytest.mark.parametrize(
+    ("connection_counts", "expected"), [([17_000, 0], [False, True]), ([17_000] * 2, [True] * 2)]
+)
+def test_a_full_front_end_accepts_only_if_all_are(send_statuses, connection_counts, expected):
+    assert [each.is_accepting for each in send_statuses(connection_counts)[1]] == expected
+
+
+@pytest.mark.parametrize(
     ("options", "expected_count"),
     [({}, 7), ({"site_count": 100}, 5), ({"site_count": 0}, 4), ({"front_end_count": 4}, 4)],
 )

@@ -88,6 +88,13 @@ async def test_a_process_at_its_descriptor_limit_leaves_the_backlog_to_others(co
     assert len(accepted) == 1
 
 
+async def test_a_full_process_keeps_its_reserved_descriptors(connect_clients, monkeypatch):
+    monkeypatch.setattr(listener, "_RETRY_SECONDS", 0.001)
+    _, accepted = connect_clients(5, max_descriptor=2)
+    await asyncio.sleep(0.1)
+    assert len(accepted) == 1
+
+
 def list_client_indices(clients, accepted):
     addresses = [client.getsockname() for client in clients]
     return [addresses.index(each.getpeername()) for each in accepted]
