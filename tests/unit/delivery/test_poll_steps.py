@@ -1,6 +1,7 @@
 """Events between the steps in which a front end releases and answers its polls."""
 
 import itertools
+import time
 from unittest.mock import AsyncMock
 
 import pytest
@@ -73,7 +74,9 @@ async def test_a_handover_during_a_release_answers_each_poll_once(node, iteratio
 
 
 @pytest.mark.parametrize("is_log_stalled", [False, True])
-async def test_no_iteration_of_the_loop_answers_a_whole_fleet(node, is_log_stalled):
+async def test_no_iteration_of_the_loop_answers_a_whole_fleet(node, is_log_stalled, monkeypatch):
+    # Each reply takes 0.5 ms of CPU time, as a full blend in JSON does.
+    monkeypatch.setattr(time, "thread_time", lambda: 0.0005 * len(node.replies))
     if is_log_stalled:
         node.is_log_readable.clear()
     await start_fleet(node)
