@@ -100,6 +100,12 @@ class BlendSource:
         """The site must have taken part in that closed round. Raises `ProblemError`."""
         if blend := await self.get_stored_blend(key):
             return blend
+        # A front end that cannot open the board must not cause a second computation of the round.
+        job, owner_name = self._scheduler.get_live_job(), self._owners.get_owner_name(key.site_id)
+        if job and job.round == key.round and owner_name == self._node_name:
+            await job.wait_for_assigned_sites()
+            if blend := await self.get_stored_blend(key):
+                return blend
         if holders := self._list_holders(key.round, key.site_id):
             with contextlib.suppress(UnavailableError):
                 fetch_from = functools.partial(self._fetcher.fetch_blend, key)

@@ -125,6 +125,16 @@ async def test_an_owner_waits_briefly_for_its_own_job(node, monkeypatch, timeout
     assert msgspec.msgpack.encode(await call) == msgspec.msgpack.encode(expected)
 
 
+async def test_a_lookup_of_an_own_site_awaits_the_live_job(node):
+    node.get_owner_name = lambda site_id: "node"
+    keys = [blend_source.BlendKey(1, site_id) for site_id in "ab"]
+    lookups = [asyncio.create_task(node.source.find_blend(key)) for key in keys]
+    assert not (await asyncio.wait(lookups, timeout=0.05))[0]
+    node.compute_blend("a")
+    node.job.is_finished.set()
+    assert [(await lookup).space for lookup in lookups] == ["job", "recomputer"]
+
+
 async def test_a_close_during_a_failed_fetch_does_not_change_the_round(node):
     gate = Gate(node, "call")
     request = asyncio.create_task(node.request_blend(1, "a"))
