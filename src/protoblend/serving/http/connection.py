@@ -273,8 +273,9 @@ class HttpConnection(asyncio.Protocol):
         return address[0] if address else ""
 
     def get_input_age_seconds(self) -> float:
-        """Return the time since the kernel last received data, which may have waited there."""
-        return self._transport.get_extra_info("input_age_seconds") or 0.0
+        """Return how long the request has waited in the socket, except behind an earlier one."""
+        age_seconds: float = self._transport.get_extra_info("input_age_seconds") or 0.0
+        return min(age_seconds, time.monotonic() - self._response_time)
 
     def write(self, data: bytes) -> None:
         if not self._transport.is_closing():

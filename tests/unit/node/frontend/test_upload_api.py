@@ -30,10 +30,10 @@ class FrontEnd:
     """One trusted connection. The test answers for the state process."""
 
     def __init__(self):
-        self._calls = []
+        self.calls = []
         self._state = StateClient(Mock())
         self._state.channel = SimpleNamespace(
-            send_message=self._calls.append, exchange_messages=Mock()
+            send_message=self.calls.append, exchange_messages=Mock()
         )
         self._state.status = messages.Status(1, 5, None, False, 0.0)
         self._api = SiteApi(self._state, UploadAdmission(), Mock())
@@ -52,12 +52,12 @@ class FrontEnd:
             f"Content-Type: {media_type}\r\nContent-Length: {len(body)}\r\n\r\n"
         )
         self.connection.data_received(head.encode() + body)
-        return self._calls[-1].query
+        return self.calls[-1].query
 
     def send_reply(self, reply):
         """Return the latest query."""
-        self._state._handle_message(messages.Response(self._calls[-1].call_id, reply))
-        return self._calls[-1].query
+        self._state._handle_message(messages.Response(self.calls[-1].call_id, reply))
+        return self.calls[-1].query
 
     def send_receipt(self, digest):
         self.send_reply(messages.ReceiptReply(digest, 1, True))
@@ -119,3 +119,13 @@ async def test_a_reply_or_a_disconnection_frees_the_slot(front_end):
             front_end.send_receipt(DIGEST)
         else:
             front_end.connection.connection_lost(None)
+
+
+async def test_uploads_that_wait_behind_their_own_connection_are_no_overload():
+    front_end = FrontEnd()
+    front_end.connection.attach_transport(Mock(is_closing=bool, get_extra_info=lambda name: 3600))
+    for _ in range(300):
+        front_end.put_upload(UPLOAD)
+    for _ in range(300):
+        front_end.send_receipt(OTHER_DIGEST)
+    assert len(front_end.calls) == 300
