@@ -17,12 +17,13 @@ from protoblend.serving.ipc.payload_buffer import SLOT_COUNT
 
 # Bounds memory: a full upload has 21 KB.
 MAX_UPLOAD_COUNT = SLOT_COUNT
-# Under overload, uploads may queue for this long beyond the shortest recent commit.
-_MAX_QUEUE_DELAY_SECONDS = 0.25
+# Under overload, uploads may queue for this long beyond the shortest recent commit. A busy
+# node's commit takes 0.2 s longer than an idle one's without any queue.
+_MAX_QUEUE_DELAY_SECONDS = 0.4
 # A shorter queue is never overload, and fewer completions than this are a stall.
 _MIN_UPLOAD_LIMIT = 48
 _MIN_COMPLETION_COUNT = 8
-_MAX_SOCKET_DELAY_SECONDS = 0.2
+_MAX_SOCKET_DELAY_SECONDS = 0.25
 # A burst must not delay uploads until their sites send copies, which they do after 1 s.
 _MAX_BURST_SOCKET_DELAY_SECONDS = 0.5
 # If fewer uploads wait in sockets, other work delays them, and a refusal would save nothing.
@@ -30,7 +31,7 @@ _MIN_SOCKET_UPLOAD_COUNT = 128
 # For each admitted upload. Beyond that, refusals would take the front end's whole time.
 _MAX_SOCKET_REFUSAL_COUNT = 4
 # A site with more commits than the mean during an overload gets this fraction of each delay.
-_FREQUENT_SITE_FRACTION = 0.6
+_FREQUENT_SITE_FRACTION = 0.75
 _MAX_COUNTED_SITE_COUNT = 1 << 16
 # The retries of refused uploads are scheduled at this fraction of the rate of commits.
 _RETRY_RATE_FRACTION = 0.5
