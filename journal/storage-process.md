@@ -1,5 +1,7 @@
 # A storage process
 
+[upload-path.md](upload-path.md) supersedes the path of payloads, the verdict on direct I/O and the overload rules described here.
+
 ## The problem
 
 The state process wrote, sent, received and read back every payload. In an earlier prototype's profile, the three state
