@@ -4,6 +4,7 @@ A site thus learns that the node has failed, and costs nothing while it is only 
 journal/recovery.md and journal/delivery-path.md.
 """
 
+import asyncio
 import contextlib
 import functools
 import itertools
@@ -30,6 +31,8 @@ class NodeWatches:
         self._watches: dict[Request, tuple[str, int]] = {}
         # By URL, oldest first, except those that already wait for this node's own blend.
         self._requests: dict[str, dict[Request, None]] = {}
+        # The watches of failed nodes since the previous iteration of the loop.
+        self._takeover_requests: list[Request] = []
 
     def hold_request(self, request: Request, url: str, wait_seconds: float) -> None:
         """Release `request` after `wait_seconds`, or once its site has nothing to wait for."""
@@ -42,7 +45,7 @@ class NodeWatches:
         self._watches[request] = url, self._timers.add_item(request, deadline)
         request.on_abort = functools.partial(self._end_watch, request)
         if is_failed:
-            self._await_takeover([request])
+            self._queue_takeover([request])
         elif url in self._requests:
             self._requests[url][request] = None
         else:
@@ -51,7 +54,7 @@ class NodeWatches:
     def handle_node_failures(self) -> None:
         """Call this after each change of the owners."""
         for url in self._requests.keys() - self._polls.serving_urls:
-            self._await_takeover(self._requests.pop(url))
+            self._queue_takeover(self._requests.pop(url))
 
     def release_finished_watches(self, computing_urls: Collection[str]) -> None:
         """Call this several times a second."""
@@ -65,9 +68,14 @@ class NodeWatches:
         for request in list(self._watches):
             self._release_request(request)
 
-    def _await_takeover(self, requests: Collection[Request]) -> None:
+    def _queue_takeover(self, requests: Collection[Request]) -> None:
+        if not self._takeover_requests:
+            asyncio.get_running_loop().call_soon(self._await_takeover)
+        self._takeover_requests += requests
+
+    def _await_takeover(self) -> None:
         """A site that polled here before its blend was ready would send a third node a watch."""
-        items = []
+        requests, self._takeover_requests, items = self._takeover_requests, [], []
         for request in requests:
             token, site_id = request.get_header(b"authorization").partition(" ")[2], ""
             # The token is checked before the answer.

@@ -3,6 +3,7 @@
 import json
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec import UNSET
@@ -182,3 +183,14 @@ async def test_the_new_owner_holds_a_watch_until_it_has_the_blend(node, is_watch
     await wait_until(lambda: transports[0].output, 20, 0.01)
     assert list_statuses(transports[0]) == [200]
     assert URLS["o"].encode() not in transports[0].output
+
+
+async def test_the_watches_of_one_iteration_share_a_request_to_the_compute_process(node):
+    await node.set_nodes("n")
+    node.close_round(site_ids := [f"site-{index}" for index in range(100)])
+    node.call_directly = AsyncMock()
+    await run_iterations()
+    for site_id in site_ids:
+        node.send_request(site_id, "o")
+    await run_iterations()
+    assert [call.args[0].site_ids for call in node.call_directly.call_args_list] == [site_ids]
