@@ -66,3 +66,77 @@ second 8 to the end. The last sites were those of the last tiles. So the machine
 - A tenth of the node's samples cleared new pages, for the board, the tiles and the held requests.
 - Before the close, 1,900 uploads a second kept the nodes 98% busy: 6.8 ms for each site, of which the front ends took 5.1. By library, that was Python 41%,
   Linux 23% and OpenSSL 20%. A site made 2.4 handshakes and 6.2 GET requests.
+
+## The next round's uploads: 9a65cc98
+
+That run ended with its close. In the next, three rounds of 200 s followed each other, so the next round's uploads ran during delivery, at three times the rate of a
+default round. **One run**, with the profilers attached. It was stopped before its final checks, so its answers are unchecked.
+
+| Fault at the close | Prepared and planned, s | Tiles done, s | Blend p50, p99, last, s | Cores of compute; of front ends | Receipt p99 of the next round |
+|---|---|---|---|---|---|
+| None | 7.3 | 38.9 | 20.1, 38.5, 74.9 | 1.3; 2.0 | 42 s |
+| Pause | 9.2 | 48.0 | 31.6, 73.2, 113.7 | 1.3; 2.0 | 79 s |
+| Kill, without a next round | 9.0 | 45.6 | 32.3, 73.1, 100.7 | 1.4; 2.0 | |
+
+The nodes were 97% to 100% busy. Twenty-four front ends at niceness 8 outweighed four compute threads at niceness 1. Once the tiles took over 45 s, each late site polled a
+second node, and the tail was those sites' handshakes. This led to [fewer shares for many front ends](delivery-path.md).
+
+## A full restart: 696e13e4
+
+**One run** with `--interval 180 --rounds 1 --fault restart`, the profilers, and [a lighter driver](load-driver.md#a-driver-that-a-restart-does-not-saturate).
+The last blend came 103.6 s after the nodes' start, against a limit of 11.6 s. No answer was wrong, and 66% of the blends were late.
+
+| Phase, in seconds from the start | Half | 90% | Last |
+|---|---|---|---|
+| Listening | 2.1 | 2.2 | 2.2 |
+| Log read | 8.2 | 8.3 | 8.3 |
+| Load | 24.1 | 24.3 | 24.3 |
+| Prepare and plan | 27.1 | 27.1 | 27.1 |
+| Tiles | 47.3 | 48.3 | 48.3 |
+| A site's first handshake | 69.5 | 90.2 | 103.2 |
+| Delivery | 70.1 | 90.5 | 103.6 |
+
+So the earlier guess that the saturated driver hid a faster recovery was wrong. The nodes were 91% busy, and of a node's 362 core-seconds the front ends took 199, compute 67, the state
+process 34 and storage 24. In the first 50 s, the front ends used 1.6 cores for few handshakes: they accepted and closed 2.2 million connections that they could not serve. This led to
+[a shorter backlog](handshake-cost.md). Afterwards a site cost 1.4 ms for its handshake, poll and blend, which for 400,000 sites is 48 s of all 12 cores.
+
+## Separate machines measure their network
+
+The separate virtual machines reach each other through tunnels that run on their own cores. At 19,000 packets a second, a tunnel used one core, and
+**it saturated at about 140,000 packets a second**, in and out together. That is less than a node needs in a storm, so these machines cannot answer the second question.
+
+They showed another failure instead. With aea24dfc and 400,000 sites on three nodes of 4 cores, the tiles of an ordinary close took 44 s. At 45 s the late sites opened further
+connections, the queue in front of each node grew beyond the 10 s that a site allows to connect, and **the fleet did not recover in the remaining 7 minutes**. It made up to 49,000 failed
+attempts a second, and completed almost no handshake, while the nodes were up to 60% idle. A third of the sites missed the next round. No answer was wrong. That driver still hedged after timeouts.
+
+The cause is that backoff ends at 15 s whatever the fleet's size, so the retries of 400,000 sites never fall below about 50,000 a second, with several packets each. A higher bound was rejected:
+a machine without power also causes timeouts, so it would delay the blends after every power loss. A node's link must carry that rate, as any physical gigabit link does.
+
+A million sites on six nodes (048b250c, one paused, stopped 50 s after the close) found two bugs that smaller runs had not:
+
+| Bug | Evidence |
+|---|---|
+| Each front end added its epoll object to the event loop's again and again. Linux then visits every socket, under one mutex for the machine | 22% of all cores in `epoll_ctl` |
+| The supervisor killed a child after 4 s of silence if a single look found it not runnable, which a starved process often is | 36 healthy front ends were killed within 45 s of the close |
+
+## Hard traffic: 05f014d4
+
+Each row is **one run** on its own 8-core machine: three nodes of one core, 50,000 sites, `--interval 100 --rounds 2 --upload-window 0.995 --overlap-seconds 60`.
+That rate of 575 uploads a second saturates these nodes in the first round, in which up to 12% of the sites missed it. The table has the second round. No answer was wrong in any run.
+
+| Case | Sites that missed the round | Tiles done, s | Blend p50, p99, s | What limits it |
+|---|---|---|---|---|
+| 37.5% reconnect | 0 | 5.7 | 6.6, 25.1 | Handshakes |
+| No change | 0 | 14.2 | 15.7, 36.4 | A bug: a full front end accepted into its reserved descriptors, and could not open the board |
+| Every upload new | 0 | 15.1 | 33.8, 42.0 | The same bug |
+| 1,024 dimensions | 0 | 16.7 | 12.3, 20.1 | The kernel |
+| 4,000 cohorts | 9,117 | 31.7 | 18.0, 42.4 | The kernel, which then delays the next uploads |
+| All uploads in the last 10 s | 42,195 | | | CPU: 800 receipts a second. Hedges and their handshakes lower that from about 1,100 |
+| All uploads in the last 3 s | 44,982 | | | The same |
+| One disk of 500 operations and 40 MiB a second for all nodes, and a restart | 33,241 | 74.0 | 81.9, never | Each unchanged upload is read back on every aggregator. The first round, all new, lost only 445 sites |
+| A restart | 0 | 14.7 | 35.4, 63.9 | CPU: handshakes, of which the next round's uploads take their share |
+| The same with P-384 | 0 | 14.7 | 80.7, never | Handshakes |
+| The same with plain clients | 0 | 16.8 | 32.8, 55.2 | They need one connection, and send no watch or hedge |
+| A pause with plain clients | 0 | 10.1 | 10.2, 110.6 | Without a watch, a site leaves the paused node only when its poll times out |
+
+Times of a restart count from the nodes' start, and "never" is beyond the 120 s that a run waited.
