@@ -59,6 +59,8 @@ _Item = TypeVar("_Item")
 _COMPUTE_TIMEOUT_SECONDS = 300.0
 # 1,000 uploads are 21 MB at dimension 256.
 _UPLOADS_PER_REQUEST = 1000
+# With a million sites, a request waits almost a second for reads of the commit log.
+_CONCURRENT_REQUEST_COUNT = 6
 # Each conflict means that another operator's change has succeeded.
 _MAX_CONFLICT_COUNT = 1000
 _MAX_CONFLICT_DELAY_SECONDS = 0.1
@@ -342,16 +344,25 @@ class AdminClient:
         # It imports NumPy, which most commands do not need.
         from protoblend.protocol.uploads import decode_canonical
 
-        uploads = {}
-        for batch in split_batches(list(site_ids), _UPLOADS_PER_REQUEST):
-            body = await self._transport.request(
-                "POST",
-                f"/v1/admin/rounds/{round_number}/uploads",
-                SiteSelection(batch),
-                timeout_seconds=_COMPUTE_TIMEOUT_SECONDS,
-            )
-            for site_id, payload in msgspec.msgpack.decode(body, type=dict[str, bytes]).items():
-                uploads[site_id] = decode_canonical(payload)
+        uploads, batches = {}, iter(split_batches(list(site_ids), _UPLOADS_PER_REQUEST))
+
+        async def read_batches() -> None:
+            for batch in batches:
+                body = await self._transport.request(
+                    "POST",
+                    f"/v1/admin/rounds/{round_number}/uploads",
+                    SiteSelection(batch),
+                    timeout_seconds=_COMPUTE_TIMEOUT_SECONDS,
+                )
+                for site_id, payload in msgspec.msgpack.decode(body, type=dict[str, bytes]).items():
+                    uploads[site_id] = decode_canonical(payload)
+
+        readers = [asyncio.create_task(read_batches()) for _ in range(_CONCURRENT_REQUEST_COUNT)]
+        try:
+            await asyncio.gather(*readers)
+        finally:
+            for reader in readers:
+                reader.cancel()
         return uploads
 
     async def get_blend_digests(
