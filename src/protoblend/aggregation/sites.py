@@ -22,8 +22,10 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.room_types import ALL_ROOM_TYPES
 
 TILE_SIZE = 192
-# `support` counts at most this many samples of one prototype.
+# A prototype counts as at most this many samples.
 SAMPLE_COUNT_CAP = 1000.0
+# More samples of one peer do not reduce its difference from the site, but more peers do.
+_MAX_SHARED_COUNT = 32.0
 NO_HOLDER_REASON = "no peer in this space holds the class"
 CLASS_BITS = 1 << np.arange(CLASS_COUNT)
 # Sites are compared by a row for each class, and by one more: the mean of all their embeddings.
@@ -209,13 +211,16 @@ def invert_shared_counts(table: SiteTable) -> Floats:
     """Return `invert_counts` of the sample counts from which other sites' support is computed.
 
     A site's counts are its occupancy histogram. With `hides_counts`, all of its classes
-    therefore have its mean count, rounded down to a power of two.
+    therefore have its mean count, rounded down to a power of two. With `caps_support`, that is at
+    most `_MAX_SHARED_COUNT`.
     """
     if not table.stages.hides_counts:
         return invert_counts(table.sample_counts)
     # The counts are integers, so their sums are exact in any order.
     totals = np.minimum(table.sample_counts, SAMPLE_COUNT_CAP).sum(axis=1)
     means = totals / np.maximum(np.count_nonzero(table.addresses, axis=1), 1)
+    if table.stages.caps_support:
+        means = np.minimum(means, _MAX_SHARED_COUNT)
     inverse_means: Floats = np.ldexp(1.0, 1 - np.frexp(means)[1])
     return inverse_means[:, None].repeat(CLASS_COUNT, axis=1)
 

@@ -47,6 +47,8 @@ class Stages(NamedTuple):
     links_remote_sites: bool = False
     samples_highest_classes: bool = False
     digests_room_types: bool = False
+    # A peer adds a limited support, so a high support needs many peers.
+    caps_support: bool = False
 
 
 STAGES = {1: Stages()}
@@ -78,4 +80,5 @@ STAGES[5] = STAGES[4]._replace(
     links_remote_sites=True,
     samples_highest_classes=True,
     digests_room_types=True,
+    caps_support=True,
 )

@@ -8,7 +8,7 @@ from protoblend.aggregation.peer.rule import PeerParameters
 def compute_support(weights, sample_counts):
     """`weights` is `[..., holder]`, and `sample_counts` is `[holder, class]`."""
     means = np.minimum(sample_counts, 1000).sum(axis=1) / np.count_nonzero(sample_counts, axis=1)
-    return 1 / np.sum(weights**2 / 2 ** np.floor(np.log2(means)), axis=-1)
+    return 1 / np.sum(weights**2 / 2 ** np.floor(np.log2(np.minimum(means, 32))), axis=-1)
 
 
 def round_support(support):
