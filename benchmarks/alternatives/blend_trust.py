@@ -16,6 +16,7 @@ from protoblend.site.model.counting.trust import BlendTrust
 _FIXED_WEIGHT = 0.4
 # The chance that a room reaches a count falls with this power of it, for each labelled count.
 _RANGE_EXPONENT = 3.5
+_RANGE_THRESHOLD, _RANGE_FREE_MOVE = 1.4, 0.1
 
 
 def move_fully(trust: BlendTrust, local: CurveCounts, shared: CurveCounts) -> np.ndarray:
@@ -31,14 +32,14 @@ def move_within_label_range(
     trust: BlendTrust, local: CurveCounts, shared: CurveCounts
 ) -> np.ndarray:
     """Take the labelled counts for a random sample of the room's, which rarely gets much fuller."""
-    classes, parameters = np.arange(len(trust.is_labelled)), trust.parameters
+    classes = np.arange(len(trust.is_labelled))
     chances = np.minimum((trust.max_label + 1) / (classes + 1), 1)
     chances **= _RANGE_EXPONENT * trust.is_labelled[1:].sum()
     sums = np.append(0, np.cumsum(chances * np.diff(trust.cumulative_weights)))
     edges = np.arange(len(sums)) - 0.5
     moves = np.interp(shared.medians, edges, sums) - np.interp(local.medians, edges, sums)
-    sizes = np.abs(moves) - parameters.move_threshold * trust.label_deficit**0.25
-    sizes = np.maximum(sizes, np.minimum(np.abs(moves), parameters.free_move))
+    sizes = np.abs(moves) - _RANGE_THRESHOLD * trust.label_deficit**0.25
+    sizes = np.maximum(sizes, np.minimum(np.abs(moves), _RANGE_FREE_MOVE))
     return local.medians + np.sign(moves) * sizes
 
 

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.arrays import (
     Booleans,
     ClassMeans,
@@ -14,7 +15,7 @@ from protoblend.site.arrays import (
 from protoblend.site.model.adaptation.refinement import Adaptation, adapt_to_rows, fit_without_rows
 from protoblend.site.model.counting.classifier import CountClassifier
 from protoblend.site.model.counting.curve_fit import CurveFit
-from protoblend.site.model.counting.support import estimate_support, measure_range
+from protoblend.site.model.counting.support import estimate_support
 from protoblend.site.model.counting.trust import estimate_trust
 from protoblend.site.model.fit.curve import Discriminant
 from protoblend.site.model.fit.features import find_glitches
@@ -50,9 +51,12 @@ def fit_classifier(
         if unadapted is not None:
             return unadapted
         data = data.select_last_runs(0)
-    fits, blend = _fit_curves(data, unadapted.main if unadapted else None, checks_gain=True)
+    fits, site = _fit_curves(data, unadapted.main if unadapted else None, checks_gain=True)
     main, free_gain = fits[0], fits[1] if len(fits) > 1 else None
+    blend, autocorrelation = site.blend, site.autocorrelation
+    del site
     counts = local_counts = main.estimate_counts(data.unlabelled)
+    peer_support, trust = np.zeros(CLASS_COUNT), None
     # Without a sample of an occupied room, the site has no count of its own.
     if blend is None or not data.labels.any():
         local = None
@@ -62,18 +66,19 @@ def fit_classifier(
             [local], _ = _fit_curves(
                 data._replace(history=None), unadapted_local, checks_gain=False
             )
-        local_counts = local.estimate_counts(data.unlabelled)
-    evidence, trust = measure_range(data, local or main, local_counts, counts), None
-    if blend and local:
-        trust = estimate_trust(data, blend, local_counts, counts, evidence.unadapted_share)
-    support = estimate_support(data, main, local or main, evidence)
+        local_counts, drift = local.estimate_counts(data.unlabelled), local.adaptation.drift
+        peer_support = np.interp(np.arange(CLASS_COUNT), blend.labels, blend.counts, right=0)
+        trust = estimate_trust(data, peer_support, local_counts, counts, drift, autocorrelation)
+    support = estimate_support(
+        data, main, local or main, local_counts, peer_support, autocorrelation
+    )
     return CountClassifier(main, local, free_gain, trust, support)
 
 
 def _fit_curves(
     data: SiteData, unadapted: CurveFit | None, *, checks_gain: bool
-) -> tuple[list[CurveFit], ClassMeans | None]:
-    """Return the fit and the blend that it has used.
+) -> tuple[list[CurveFit], ScaledSite]:
+    """Return the fits, and the site that they are of.
 
     With `checks_gain`, a fit that assumes a nearly constant gain is followed by one that does not.
     """
@@ -98,7 +103,7 @@ def _fit_curves(
         for adaptation in adaptations
     ]
     fits[0] = replace(fits[0], unadapted=unadapted)
-    return fits, site.blend
+    return fits, site
 
 
 def has_enough_labels(labels: Integers) -> bool:

@@ -16,6 +16,8 @@ class Parameters(NamedTuple):
     # The weights of the fleet's deviations at a label deficit of 1, and of session effects.
     fleet_weight: float = 4.0
     session_weight: float = 6.0
+    # The weight of each feature's squared offset since the labels; see drift.py.
+    drift_weight: float = 0.3
     # The standard deviation of the logarithm of the receiver's gain.
     gain_deviation: float = 0.06
     # As samples of the noise: a difference of consecutive rows, and a row's residual.
@@ -33,6 +35,10 @@ class Parameters(NamedTuple):
     # The greatest log likelihood ratio of an empty room that a row's quietness gives.
     quiet_evidence: float = 4.0
 
+    # The error that all samples of one recording share, if their noise is fully autocorrelated.
+    session_variance: float = 0.5
+    # The labelled curve keeps this share of the slope of the site's own class means.
+    min_slope_share: float = 0.7
     # The curve's error. An offset of this variance counts as half of the greatest drift.
     half_drift: float = 1.2
     # The variance of a smooth deformation, at the greatest drift.
@@ -73,38 +79,34 @@ class Parameters(NamedTuple):
     # Without labels, it includes this share of the range that the rows were not seen to span.
     unspanned_share: float = 0.9
 
-    # The trust in a blend; see trust.py. A class with this many peer samples has half the weight.
-    half_weight_support: float = 1.0
-    # In counts: a move is shortened by the first at a label deficit of 1, but not below the second.
-    move_threshold: float = 1.4
-    free_move: float = 0.1
+    # The trust in a blend; see trust.py. A class with this support has half the weight. One peer
+    # adds at most 32.
+    half_weight_support: float = 4.0
+    # In counts: a move is shortened by this, if both curves fit the unlabelled rows equally well.
+    move_threshold: float = 1.1
+    # With many labels, the threshold grows with this power of the blend's relative misfit.
+    misfit_exponent: float = 23.0
+    # It is not shortened below this. That halves at the second value of the drift, and falls with
+    # the autocorrelation of the samples' noise.
+    max_free_move: float = 1.0
+    half_slow_error: float = 0.16
+    autocorrelation_exponent: float = 4.0
     # Above this count the signal saturates, and the threshold grows in proportion to the count.
     saturation_count: float = 5.0
-    # Counts above the labels have half the weight if this share of the rows lies there, times the
-    # label deficit to the fourth power. The counted row itself adds up to `row_beyond_weight`.
-    half_beyond_share: float = 10.0
-    row_beyond_weight: float = 0.3
-    # Even with many labels, half the weight needs the first share. That falls by a factor of e with
-    # each second share of the rows that are beyond the unadapted curve or match a higher class.
-    min_half_beyond_share: float = 0.15
-    unadapted_beyond_share: float = 0.03
+    # The weight of the counts above the labels is a logistic function of the share of the occupied
+    # rows at the highest label. A row adds more if it is beyond it, or matches a higher class.
+    half_fuller_share: float = 1.0
+    fuller_slope: float = 5.7
+    beyond_row_weight: float = 2.2
+    matched_row_weight: float = 5.0
     # A count that the site has not labelled gets the full weight as the row's misfit without the
     # blend grows from the first to the second of these multiples of that with it. A curve from few
     # labels fits badly by chance, so both rise by the third at a label deficit of 1.
     min_misfit_ratio: float = 1.1
     max_misfit_ratio: float = 1.35
-    chance_misfit_ratio: float = 0.6
+    chance_misfit_ratio: float = 0.9
 
-    # The status `ok`; see support.py. The risks of a true count far below a count, and far above
-    # it, with one labelled period and an interval of one count.
-    low_risk: float = 1.4
-    high_risk: float = 2.2
-    # The risks of a room that is fuller than any label, for each share of `RangeEvidence`.
-    top_risk: float = 6.0
-    unadapted_risk: float = 5.0
-    blend_risk: float = 3.0
-    # Without a blend, no second curve widens a doubtful interval, so all risks grow by this factor.
-    alone_risk: float = 2.0
+    # The status `ok`; support.py has the fitted risks.
     # A signal is clear if adjacent counts are this far apart; see `CurveFit.compute_step_sizes`.
     clear_step_size: float = 8.0
     # This many samples may stand for one more period than the site has labelled counts.

@@ -4,20 +4,25 @@ import numpy as np
 import pytest
 
 from protoblend import SiteModel, create_encoder
+from protoblend.aggregation import PreparedRound
+from protoblend.protocol.rounds import RoundRecord
 from protoblend.site.model.counting.curve_fit import CurveCounts
 from protoblend.site.model.counting.trust import BlendTrust
 from protoblend.site.model.parameters import Parameters
+from protoblend.site.model.state_fit import fit_state
 from tests.support.toy_site import ALL_CLASSES, ToySite, create_blend
 from tests.unit.site.model.test_whole_days import Room
 from tests.unit.site.model.test_wrong_counts import compute_mae, train_model
 
 
-def move_median(local, shared, *, beyond_share=0.0, misfit_ratio=1.0):
+def move_median(local, shared, *, fuller_share=0.3, misfit_ratio=1.0):
     """The site has 30 labels of the counts 0 to 5, and each class of the blend has the weight 1."""
-    trust = BlendTrust(np.arange(22.0), ALL_CLASSES <= 5, 5, beyond_share, 0.016, 0.2, Parameters())
+    trust = BlendTrust(
+        np.arange(22.0), ALL_CLASSES <= 5, 5, fuller_share, 0.9, 0.1, 0.2, Parameters()
+    )
     zero = np.zeros(1)
     local_counts, shared_counts = (
-        CurveCounts(np.array([median]), zero, zero, zero, zero, np.array([misfit]))
+        CurveCounts(np.array([median]), zero, zero, zero[None], zero, np.array([misfit]), zero)
         for median, misfit in ((local, misfit_ratio), (shared, 1.0))
     )
     return trust.move_medians(local_counts, shared_counts).item()
@@ -34,7 +39,7 @@ def test_large_disagreement_moves_most_of_the_way():
 
 def test_counts_above_the_labels_need_evidence_from_the_rows():
     assert round(move_median(5.0, 10.0)) == 5
-    assert round(move_median(5.0, 10.0, beyond_share=0.3)) == 10
+    assert round(move_median(5.0, 10.0, fuller_share=1.6)) == 10
     assert round(move_median(5.0, 10.0, misfit_ratio=2.0)) == 10
 
 
@@ -54,6 +59,25 @@ def test_class_with_little_support_moves_a_count_less(index):
         model.apply_blend(create_blend(room.encoder, means, range(11), support=support))
         moves.append(compute_mae(model.predict(rows), own_counts))
     assert moves[0] < 0.7 * moves[1]
+
+
+def test_class_of_one_peer_has_less_weight_than_that_of_many_with_fewer_samples():
+    weights = []
+    for peer_count, sample_count in (1, 300), (8, 20):
+        sites = [ToySite(seed=0) for _ in range(peer_count + 1)]
+        models = []
+        for index, site in enumerate(sites):
+            site.rng, labels = np.random.default_rng(index), ALL_CLASSES[:6]
+            labels = labels.repeat(sample_count if index else 20)
+            models.append(train_model(site.rng.normal(site.means[labels]), labels))
+        target, uploads = models[0], {str(i): item.build_upload() for i, item in enumerate(models)}
+        target.apply_blend(
+            PreparedRound(RoundRecord(round=1), uploads, "").compute_blends(["0"])[0]
+        )
+        trust = fit_state(target._state).classifier.trust
+        weights.append(np.diff(trust.cumulative_weights)[:6])
+    assert (weights[0] > 0).all()
+    assert (1 - weights[0] > 2 * (1 - weights[1])).all()
 
 
 def test_counts_do_not_depend_on_how_calls_split_the_rows_with_a_blend():
@@ -81,12 +105,12 @@ def test_fit_that_reuses_the_curve_without_the_blend_gives_the_same_counts():
 
 def test_peers_in_a_larger_room_rarely_raise_the_counts_of_a_fully_labelled_one():
     shares = []
-    for floor in (Parameters().min_half_beyond_share, 0.0):
+    for share in (Parameters().half_fuller_share, -1.0):
         counts = []
         for room in (Room("motion", index) for index in range(6)):
             means = np.array([room.draw_rows([count] * 200).mean(axis=0) for count in range(11)])
             labels = np.tile(np.arange(6), 4).repeat(10)
-            model = SiteModel(room.encoder, parameters=Parameters(min_half_beyond_share=floor))
+            model = SiteModel(room.encoder, parameters=Parameters(half_fuller_share=share))
             model.add_samples(room.draw_rows(labels, 0.0), labels)
             model.apply_blend(create_blend(room.encoder, means, range(11)))
             rows = room.draw_rows(room.rng.integers(3, 6, size=40).repeat(16))
@@ -98,9 +122,9 @@ def test_peers_in_a_larger_room_rarely_raise_the_counts_of_a_fully_labelled_one(
 
 def test_rows_that_match_higher_classes_give_those_classes_the_full_weight():
     errors = []
-    for floor in (Parameters().min_half_beyond_share, 0.0):
+    for share in (Parameters().half_fuller_share, -1.0):
         site, encoder = ToySite(), create_encoder(24)
-        model = SiteModel(encoder, parameters=Parameters(min_half_beyond_share=floor))
+        model = SiteModel(encoder, parameters=Parameters(half_fuller_share=share))
         model.add_samples(*site.draw(60, ALL_CLASSES[:9]))
         model.add_unlabelled_rows(site.draw(3000)[0])
         model.apply_blend(create_blend(encoder, ToySite(seed=99).means))

@@ -132,13 +132,13 @@ def test_adaptation_survives_an_unlabelled_empty_room():
 
 def test_site_falls_back_when_its_latest_samples_reject_the_blend():
     site, model = ToySite(), SiteModel(ENCODER)
-    site.means /= 30
-    model.add_samples(*site.draw(140, [2]))
-    model.add_samples(*site.draw(60, [1, 2]))
+    model.add_samples(*site.draw(140, ALL_CLASSES[:6]))
+    model.add_samples(*site.draw(60, [3, 4, 5, 8, 8]))
     rows = site.draw(200)[0]
     local_counts = model.predict(rows)
-    # With so weak a signal, the peers' much fuller rooms would decide the counts.
-    model.apply_blend(create_blend(ENCODER, site.means))
+    # The peers agree up to 5 people, but take 8 for about 20.
+    classes = np.append(ALL_CLASSES[:6], np.rint(np.linspace(6, 8, 15)).astype(int))
+    model.apply_blend(create_blend(ENCODER, site.means[classes]))
     tags = model.build_upload().tags
     assert (tags[MODE_TAG], float(tags[GAIN_TAG]) < 0) == ("fallback", True)
     assert np.array_equal(model.predict(rows), local_counts)

@@ -7,7 +7,7 @@ along the curve only as far as they are seen to span it; the interval includes t
 2. Quiet rows are the empty room (`empty_room.py`).
 3. The rows' extremes fix the position along the curve (`alignment.py`).
 4. Expectation-maximization corrects the rest, mostly across the curve.
-5. The rows' residuals give the final metric, and steps 3 and 4 run again.
+5. The rows' residuals and drift (`drift.py`) give the final metric, and steps 3 and 4 run again.
 
 Every adaptation starts from the labelled curve, and none reaches a prototype.
 """
@@ -18,6 +18,7 @@ import numpy as np
 
 from protoblend.site.arrays import Floats, Rows, compute_softmax
 from protoblend.site.model.adaptation.alignment import Sample, align_curve, estimate_curve_error
+from protoblend.site.model.adaptation.drift import add_drift, estimate_drift
 from protoblend.site.model.adaptation.empty_room import (
     EmptyRoom,
     estimate_vacancy_log_odds,
@@ -43,6 +44,8 @@ _NOISELESS_INVERSE_TEMPERATURE = 20.0
 # The larger differences of consecutive rows may span two counts.
 _DIFFERENCE_SHARE = 0.8
 _REFINEMENT_STEP_COUNT = 4
+# Drift is measured on the runs with this share of known counts. Without one, it is a typical value.
+_MIN_KNOWN_SHARE, _UNKNOWN_DRIFT = 0.9, 1.25
 # Across the curve, the refinement corrects an offset freely, and this share of the other error.
 _OFFSET_VARIANCE, _TURN_SHARE = 5.0, 0.25
 # In standard deviations. The squared residuals from a degenerate curve must fit in float32.
@@ -59,6 +62,8 @@ class Adaptation(NamedTuple):
     # See `LabelledCurve`.
     min_known_count: int = 0
     empty_room: EmptyRoom | None = None
+    # The median of `estimate_drift`.
+    drift: float = _UNKNOWN_DRIFT
 
 
 def fit_without_rows(site: ScaledSite, parameters: Parameters) -> Adaptation:
@@ -86,12 +91,21 @@ def adapt_to_rows(
         block_means = np.tile(mean, (len(split_runs(rows)), 1))
     vacancy_log_odds = estimate_vacancy_log_odds(rows, curve, metric, parameters)
     sample = Sample(rows, is_empty, block_means, has_blocks, vacancy_log_odds)
-    residuals = _compute_residuals(rows, *_fit_curve(curve, metric, sample, parameters))
+    rough, posteriors = _fit_curve(curve, metric, sample, parameters)
+    residuals = _compute_residuals(rows, rough, posteriors)
     # A metric is the largest array of a fit, so only one exists at a time.
     del metric
     scatter = site.occupied_scatter if empty_room else site.scatter
     scatter = scatter.add_rows(residuals[~sample.is_empty], parameters.residual_weight)
     del residuals
+    drift = _UNKNOWN_DRIFT
+    # The offsets of a site without labels are from its peers' curve, and are no drift.
+    if curve.label_deficit < 1 and len(offsets := _compute_offsets(sample, curve, posteriors)):
+        variances = estimate_drift(scatter, offsets, site.scaler.compute_gain_directions())
+        scatter, drift = (
+            add_drift(scatter, parameters.drift_weight * variances),
+            np.median(variances),
+        )
 
     def fit_site(site: ScaledSite) -> Adaptation:
         metric = site.estimate_metric(scatter)
@@ -102,7 +116,9 @@ def adapt_to_rows(
             # If the quiet rows are occupied, a curve without labels is misplaced by their count.
             shares = np.where(np.arange(len(deviations)), curve.label_deficit, 1)
             deviations = np.hypot(deviations, shares * empty_room.alternative_count)
-        return adaptation._replace(count_deviations=deviations, empty_room=empty_room)
+        return adaptation._replace(
+            count_deviations=deviations, empty_room=empty_room, drift=float(drift)
+        )
 
     return [*map(fit_site, sites)]
 
@@ -183,6 +199,17 @@ def _compute_residuals(rows: Floats, adaptation: Adaptation, posteriors: Floats)
     runs = split_runs(np.subtract(rows, expected, out=np.empty(rows.shape, np.float32)))
     runs -= runs.mean(axis=1, keepdims=True)
     return runs.reshape(rows.shape)
+
+
+def _compute_offsets(sample: Sample, curve: LabelledCurve, posteriors: Floats) -> Floats:
+    """Return the mean residual from `curve` of each run of known counts above 0.
+
+    The residual from an extrapolated class is an error of the curve, and no drift.
+    """
+    shares = split_runs(posteriors).mean(axis=1)
+    is_known = shares[:, max(curve.min_known_count, 1) : -1].sum(axis=1) > _MIN_KNOWN_SHARE
+    expected = np.clip(shares @ curve.means, -_MAX_EXPECTED_VALUE, _MAX_EXPECTED_VALUE)
+    return np.asarray((split_runs(sample.rows).mean(axis=1) - expected)[is_known])
 
 
 def _add_differences(scatter: Scatter, rows: Floats, parameters: Parameters) -> Scatter:

@@ -6,7 +6,7 @@ from typing import NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.arrays import Booleans, Floats, Integers, Rows
+from protoblend.site.arrays import Floats, Integers, Rows
 from protoblend.site.model.counting.curve_fit import CurveCounts, CurveFit
 from protoblend.site.model.counting.support import Support
 from protoblend.site.model.counting.trust import BlendTrust
@@ -83,24 +83,31 @@ class CountClassifier:
         return [fit for fit in (self.main, self.local, self.free_gain) if fit]
 
     def _combine_counts(self, parts: list[CurveCounts]) -> CountEstimates:
-        """`parts` are those of `_fits`. The interval widens where they disagree."""
-        main = parts[0]
-        medians, low, high = main.medians, main.low, main.high
-
-        def extend_interval(part: CurveCounts, is_used: Booleans | bool) -> None:
-            np.minimum(low, part.low, out=low, where=is_used)
-            # Only `main` knows whether a row is beyond all known counts.
-            part_high = np.minimum(part.high, self.main.max_known_count)
-            np.maximum(high, part_high, out=high, where=is_used)
-
-        if self.trust:
-            medians = self.trust.move_medians(parts[1], main)
-            extend_interval(parts[1], True)
+        """`parts` are those of `_fits`."""
+        main, local = parts[0], parts[1 if self.local else 0]
+        medians = self.trust.move_medians(local, main) if self.trust else main.medians
+        counts, max_count = np.rint(medians).astype(np.int64), self.main.max_known_count
+        # The interval of a count that is not `ok` covers those of all curves. Only `main` knows
+        # whether a row is beyond all known counts.
+        low = np.minimum(main.low, local.low)
+        high = np.maximum(main.high, np.minimum(local.high, max_count))
+        squares = (main.compute_squared_errors(medians) + local.compute_squared_errors(medians)) / 2
         if self.free_gain:
             # Its interval is always wide, so it is used only where it gives another count.
-            extend_interval(parts[-1], np.abs(parts[-1].medians - main.medians) > 1)
-        estimates = CountEstimates(np.rint(medians).astype(np.int64), low, high)
-        estimates.status[~self.support.find_supported_rows(*estimates)] = UNCERTAIN
+            free = parts[-1]
+            is_used = np.abs(free.medians - main.medians) > 1
+            np.minimum(low, free.low, out=low, where=is_used)
+            np.maximum(high, np.minimum(free.high, max_count), out=high, where=is_used)
+            squares += is_used * free.compute_squared_errors(medians) / 2
+        deviations = np.sqrt(squares)
+        unadapted_counts = np.maximum(main.unadapted_counts, local.unadapted_counts)
+        is_ok = self.support.find_supported_rows(counts, deviations, high - low, unadapted_counts)
+        is_ok &= self.is_calibrated & ~main.is_beyond
+        margins = self.support.compute_margins(counts, deviations)
+        bounds = np.clip(np.rint([medians - margins, medians + margins]), 0, max_count)
+        # Only the curves' intervals cover people who keep still.
+        low, high = np.where(is_ok & (counts > 0), bounds.astype(np.int64), [low, high])
+        estimates = CountEstimates(counts, low, high, np.where(is_ok, OK, UNCERTAIN))
         if not self.is_calibrated:
             estimates.status[:] = UNCALIBRATED
         estimates.status[main.is_beyond] = OUT_OF_RANGE

@@ -33,6 +33,8 @@ _STALE_RESIDUAL_RATIO = 0.5
 _RANGE_ROW_COUNT = 64
 # This share of all rows is added to the occupied ones, so that a few of those decide little.
 _PRIOR_OCCUPIED_SHARE = 0.05
+# Rows with a larger `Adaptation.drift` may be an empty room that is not found or labelled.
+_MAX_KNOWN_DRIFT = 4.0
 # The temporary arrays of a batch fit in the CPU's cache.
 _BATCH_VALUE_COUNT = 1 << 15
 
@@ -45,11 +47,23 @@ class CurveCounts(NamedTuple):
     # The inclusive 80% interval. `high` is `max_count` where the room may be fuller than the curve.
     low: Integers
     high: Integers
-    # Of a count above `CurveFit.max_known_count`: its probability, and whether it is assumed.
-    beyond_probabilities: Floats
+    # `[row, class]`. The last class is any count above `CurveFit.max_known_count`.
+    posteriors: Floats
+    # Whether that class is assumed.
     is_beyond: Booleans
     # The distance from the curve, in a unit that does not depend on the fit.
     misfits: Floats
+    # The likeliest count of the row by itself, before the curve was adapted.
+    unadapted_counts: Integers
+
+    @property
+    def beyond_probabilities(self) -> Floats:
+        return self.posteriors[:, -1]
+
+    def compute_squared_errors(self, counts: Floats) -> Floats:
+        """Return the posterior mean of the squared difference from each of `counts`."""
+        errors = np.arange(self.posteriors.shape[1]) - counts[:, None]
+        return np.asarray((self.posteriors * errors**2).sum(axis=1))
 
     def compute_occupied_share(self, weights: Floats | Booleans) -> float:
         """Return the sum of the rows' `weights`, relative to the number of occupied rows."""
@@ -59,9 +73,9 @@ class CurveCounts(NamedTuple):
 
 class _Scores(NamedTuple):
     likelihoods: Floats
-    # Whether the row is beyond the end of the unadapted curve.
-    is_beyond_labels: Booleans
+    # See `CurveCounts`.
     misfits: Floats
+    unadapted_counts: Integers
 
 
 @dataclass(frozen=True)
@@ -95,22 +109,21 @@ class CurveFit:
 
     def estimate_counts(self, rows: Rows) -> CurveCounts:
         """Count each row by itself."""
-        likelihoods, _, misfits = self._compute_scores(rows, is_sequence=False)
+        likelihoods, misfits, unadapted_counts = self._compute_scores(rows, is_sequence=False)
         posteriors = normalize_rows(likelihoods * self.adaptation.prior)
-        return self._summarize_posteriors(posteriors, misfits)
+        return self._summarize_posteriors(posteriors, misfits, unadapted_counts)
 
     def filter_counts(self, rows: Rows, belief: Floats) -> tuple[CurveCounts, Floats]:
         """Count the consecutive `rows[1:]`, and return the `belief` for the next call."""
-        likelihoods, is_beyond_labels, misfits = self._compute_scores(rows, is_sequence=True)
+        likelihoods, misfits, unadapted_counts = self._compute_scores(rows, is_sequence=True)
         flags, belief = np.split(belief, [_RANGE_ROW_COUNT])
         posteriors, belief = filter_likelihoods(
             likelihoods[1:], belief, self.adaptation.prior, self._transitions, self.parameters
         )
-        counts = self._summarize_posteriors(posteriors, misfits[1:])
+        counts = self._summarize_posteriors(posteriors, misfits[1:], unadapted_counts[1:])
         # Hours beyond the range stretch the adapted curve, so the labelled one is asked too.
-        flags = np.concatenate(
-            [flags, counts.is_beyond | is_beyond_labels[1:] & self.is_calibrated]
-        )
+        is_beyond_labels = counts.unadapted_counts > self.max_known_count
+        flags = np.concatenate([flags, counts.is_beyond | is_beyond_labels & self.is_calibrated])
         sums = flags.cumsum()
         shares = (sums[_RANGE_ROW_COUNT:] - sums[:-_RANGE_ROW_COUNT]) / _RANGE_ROW_COUNT
         counts.is_beyond[(shares >= 0.5) & (counts.high >= self.max_known_count)] = True
@@ -154,7 +167,9 @@ class CurveFit:
         units = self.scaler.compute_units()[self.scaler.is_used]
         return float(np.exp(np.log(units).sum() / max(len(units), 1)))
 
-    def _summarize_posteriors(self, posteriors: Floats, misfits: Floats) -> CurveCounts:
+    def _summarize_posteriors(
+        self, posteriors: Floats, misfits: Floats, unadapted_counts: Integers
+    ) -> CurveCounts:
         medians, max_known_count = compute_medians(posteriors), self.max_known_count
         counts = np.rint(medians).astype(np.int64)
         low, high = find_interval_bounds(posteriors, self._error_kernels)
@@ -163,13 +178,15 @@ class CurveFit:
         if self.adaptation.empty_room is None:
             # No sample, blend or empty row bounds a count below `min_known_count`.
             low[counts < self.adaptation.min_known_count] = 0
+            if self.adaptation.min_known_count and self.adaptation.drift > _MAX_KNOWN_DRIFT:
+                low[:] = 0
         is_beyond = counts > max_known_count
         high[is_beyond] = self.max_count
         medians = np.minimum(medians, max_known_count + MAX_MEDIAN_OFFSET)
-        return CurveCounts(medians, low, high, posteriors[:, -1], is_beyond, misfits)
+        return CurveCounts(medians, low, high, posteriors, is_beyond, misfits, unadapted_counts)
 
     def _compute_scores(self, rows: Rows, is_sequence: bool) -> _Scores:
-        prior, is_beyond = self.adaptation.prior, np.zeros(len(rows), bool)
+        prior, unadapted_counts = self.adaptation.prior, np.empty(len(rows), np.int64)
         likelihoods = np.empty((len(rows), len(prior)), order="F")
         squares = np.empty(len(rows))
         weights, unadapted_weights = self._residual_weights
@@ -185,11 +202,11 @@ class CurveFit:
                 limits = _STALE_RESIDUAL_RATIO * (sizes @ weights)
                 is_stale = unadapted_sizes @ unadapted_weights < limits
                 scores[is_stale] = unadapted[is_stale]
-            is_beyond[batch] = unadapted[overlap:].argmax(axis=1) == len(prior) - 1
+            unadapted_counts[batch] = unadapted[overlap:].argmax(axis=1)
             likelihoods[batch] = scores[overlap:]
             squares[batch] = np.einsum("ij,ij->i", sizes, sizes)[overlap:]
         misfits = self._mean_unit * np.sqrt(squares / max(len(weights), 1))
-        return _Scores(likelihoods, is_beyond, misfits)
+        return _Scores(likelihoods, misfits, unadapted_counts)
 
     def _score_rows(self, features: Rows, is_sequence: bool) -> tuple[Floats, Floats]:
         """Return the likelihoods, and the size of each value's residual."""

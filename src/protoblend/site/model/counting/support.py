@@ -2,7 +2,8 @@
 
 A count is far off if its error exceeds `_MAX_OK_ERROR`. The true count may be far below it, far
 above it within the labels, or far above it in a room that is fuller than any label. A count is `ok`
-if the sum of these three risks is at most 1. journal/ok-status.md has the effect of each term.
+if the sum of these risks is at most 1. Each risk is a product of powers of the evidence.
+journal/ok-status.md has the data to which they were fitted, and the effect of each term.
 """
 
 from typing import NamedTuple
@@ -19,79 +20,88 @@ _MAX_OK_ERROR, _SMALL_ROOM_CAPACITY = 3, 10
 _MAX_WIDTH = 3.9
 # The share of the occupied rows at the highest label, until the site has unlabelled rows.
 _PRIOR_TOP_SHARE = 0.5
+# In counts. Smaller deviations do not lower a risk further.
+_MIN_DEVIATION = 0.2
+# The exponents of a row's deviation in `Support.risks`.
+_DEVIATION_EXPONENTS = np.array([1.3, 3.0, 1.1, 2.4])[:, None]
+# With this support, a class has half the `peer_deficit` of one without a blend. It is that of one
+# well-labelled peer.
+_HALF_DEFICIT_SUPPORT = 32.0
 
 
 class Support(NamedTuple):
-    """Each array has a value for each count. Its risk is a factor of the interval's size."""
-
-    low_risks: Floats
-    high_risks: Floats
-    fuller_risks: Floats
+    # `[risk, count]`, at a deviation of one count: too high, too low within the labels, too low in
+    # a fuller room, and a crowd that is counted as 0.
+    risks: Floats
     is_possible: Booleans
-    # The unit of an interval's size, in counts.
+    # For each count: half the width of an `ok` row's interval, at a deviation of one count.
+    margins: Floats
+    # The unit of errors, in counts.
     scale: float
 
-    def find_supported_rows(self, counts: Integers, low: Integers, high: Integers) -> Booleans:
-        sizes = (high - low) / self.scale + 1
-        risks = self.low_risks[counts] * np.square((counts - low) / self.scale + 1)
-        risks += self.high_risks[counts] * sizes**2 + self.fuller_risks[counts] * np.sqrt(sizes)
-        return np.asarray(self.is_possible[counts] & (risks <= 1) & (sizes <= _MAX_WIDTH + 1))
+    def find_supported_rows(
+        self, counts: Integers, deviations: Floats, widths: Integers, unadapted_counts: Integers
+    ) -> Booleans:
+        """`deviations` are those of the curves' posteriors from the count."""
+        deviations = np.maximum(deviations / self.scale, _MIN_DEVIATION)
+        risks = self.risks[:, counts] * deviations**_DEVIATION_EXPONENTS
+        # Adapting can move class 0 onto steady rows of a crowd.
+        risks[-1] *= np.exp(0.85 * np.minimum(unadapted_counts / self.scale, 4))
+        is_narrow = widths <= _MAX_WIDTH * self.scale
+        return np.asarray(self.is_possible[counts] & (risks.sum(axis=0) <= 1) & is_narrow)
 
+    def compute_margins(self, counts: Integers, deviations: Floats) -> Floats:
+        """Return half the width of the 80% interval of supported rows.
 
-class RangeEvidence(NamedTuple):
-    """Shares of the site's occupied rows that suggest a room that is fuller than its labels."""
-
-    # At the highest label or above it, without the blend.
-    top_share: float
-    # Beyond the curve without the blend, before it was adapted. Adapting hides most of those.
-    unadapted_share: float
-    # Above the highest label, with the blend.
-    blend_share: float
-
-
-def measure_range(
-    data: SiteData, local: CurveFit, local_counts: CurveCounts, counts: CurveCounts
-) -> RangeEvidence:
-    """`local_counts` and `counts` are those of the unlabelled rows, without and with the blend."""
-    if not len(data.unlabelled):
-        return RangeEvidence(_PRIOR_TOP_SHARE, 0, 0)
-    unadapted = (local.unadapted or local).estimate_counts(data.unlabelled)
-    return RangeEvidence(
-        local_counts.compute_occupied_share(local_counts.medians > data.max_label - 0.5),
-        unadapted.compute_occupied_share(unadapted.beyond_probabilities),
-        counts.compute_occupied_share(counts.medians > data.max_label + 0.5),
-    )
+        A posterior's deviation predicts the error only in part, so its exponent is below 1.
+        """
+        return np.asarray(self.margins[counts] * deviations**0.45)
 
 
 def estimate_support(
-    data: SiteData, main: CurveFit, local: CurveFit, evidence: RangeEvidence
+    data: SiteData,
+    main: CurveFit,
+    local: CurveFit,
+    local_counts: CurveCounts,
+    peer_support: Floats,
+    autocorrelation: float,
 ) -> Support:
-    """`main` has the blend, if there is one, and `local` has none."""
-    parameters, counts = data.parameters, np.arange(CLASS_COUNT)
-    scale = max(data.max_label / _SMALL_ROOM_CAPACITY, 1)
+    """`main` has the blend, if there is one, and `local` has none.
+
+    `local_counts` are those of the unlabelled rows. `peer_support` is the blend's for each class.
+    """
+    counts, scale = np.arange(CLASS_COUNT), max(data.max_label / _SMALL_ROOM_CAPACITY, 1)
     min_far_error = int(_MAX_OK_ERROR * scale) + 1
-    far_counts, factor = counts + min_far_error, parameters.alone_risk if main is local else 1.0
-    variances = np.full(CLASS_COUNT, factor / max(_compute_label_evidence(data), 1))
     # An empty room is rarely taken for several people.
-    may_be_lower, may_be_higher = counts > min_far_error, far_counts <= data.max_label
-    may_be_fuller = ~may_be_higher & (far_counts <= data.max_count)
+    may_be_lower, may_be_higher = counts > min_far_error, counts + min_far_error <= data.max_label
+    may_be_fuller = ~may_be_higher & (counts + min_far_error <= data.max_count)
     # Only a very clear signal would show a fuller room, because adapting lowers all counts.
-    may_be_fuller &= local.compute_step_sizes(counts) < parameters.clear_step_size
-    fuller_risk = (
-        parameters.top_risk * evidence.top_share
-        + parameters.unadapted_risk * evidence.unadapted_share
-        + parameters.blend_risk * evidence.blend_share
+    may_be_fuller &= local.compute_step_sizes(counts) < data.parameters.clear_step_size
+
+    evidence = max(_compute_label_evidence(data), 1) / 10
+    deviations = main.adaptation.count_deviations.take(counts, mode="clip") / scale
+    deviations = np.clip(deviations, _MIN_DEVIATION, 4)
+    peer_deficits = _HALF_DEFICIT_SUPPORT / (_HALF_DEFICIT_SUPPORT + peer_support)
+    top_share, beyond_share = _PRIOR_TOP_SHARE, 0.0
+    if len(data.unlabelled):
+        top_share = local_counts.compute_occupied_share(local_counts.medians > data.max_label - 0.5)
+        # Adapting hides most of the rows that are beyond the labelled curve.
+        unadapted = (local.unadapted or local).estimate_counts(data.unlabelled)
+        beyond_share = unadapted.compute_occupied_share(unadapted.beyond_probabilities)
+    risks = np.array(
+        [
+            9.0 * may_be_lower * evidence**-2.9 * deviations**0.9,
+            50.0 * may_be_higher * evidence**-1.85 * deviations**1.7 * np.exp(0.6 * peer_deficits),
+            0.32 * may_be_fuller * np.exp(10.5 * top_share + 5 * beyond_share + peer_deficits),
+            2.6 * (counts == 0),
+        ]
     )
+    risks[:-1, 0] = 0
     is_possible = counts >= main.adaptation.min_known_count
     # The empty room is far from all other counts, and is recognized without labels.
     is_possible[0] |= main.adaptation.empty_room is not None
-    return Support(
-        parameters.low_risk * variances * may_be_lower,
-        parameters.high_risk * variances * may_be_higher * (counts > 0),
-        np.where(may_be_fuller & (counts > 0), factor * fuller_risk, 0),
-        is_possible,
-        scale,
-    )
+    margins = 0.87 * np.exp(0.55 * autocorrelation + 0.2 * peer_deficits)
+    return Support(risks, is_possible, margins, scale)
 
 
 def _compute_label_evidence(data: SiteData) -> float:

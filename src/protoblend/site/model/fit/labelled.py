@@ -82,7 +82,8 @@ class ScaledSite:
         latest = data.history.latest.means if data.history else np.empty(data.unlabelled[:0].shape)
         scaler = fit_scaler(data.samples.get_rows(), data.labels, data.unlabelled, latest)
         self._data, self.scaler = data, scaler
-        self._own, self._ages, self.scatter, self.occupied_scatter = data.samples.summarize(scaler)
+        summary = data.samples.summarize(scaler)
+        self._own, self._ages, self.scatter, self.occupied_scatter, self.autocorrelation = summary
         self.own_labels, occupied = self._own.labels, self.occupied_scatter
         self.noise_scales = np.sqrt(
             (np.diag(occupied.matrix).astype(np.float64) + 0.1) / (occupied.row_count + 1)
@@ -190,6 +191,7 @@ class ScaledSite:
             calibration = self._calibrate_blend(blend, whiten)
             means = calibration.estimate_means(whiten)[classes]
             covariance = calibration.compute_mean_covariance()[classes, classes]
+            means = self._limit_shrinkage(means, whiten)
         known_labels = np.union1d(self._own.labels, blend.labels if blend else [])
         if 0 not in known_labels:
             # The first person changes the signal far more than an extrapolation suggests.
@@ -206,6 +208,22 @@ class ScaledSite:
             len(known_labels) > 1 and 0 not in known_labels,
             int(known_labels.min(initial=len(means) - 1)),
         )
+
+    def _limit_shrinkage(self, means: Floats, whiten: Whitener) -> Floats:
+        """Return `means` with at least `min_slope_share` of the slope of the site's own groups.
+
+        The calibration averages over all dimensions, so it can take a signal in a few for noise.
+        """
+        own = self._own.select(self._own.labels < len(means))
+        if len(np.unique(own.labels)) < 2:
+            return means
+        positions = CLASS_POSITIONS[: len(means)] - CLASS_POSITIONS[own.labels].mean()
+        weights = positions[own.labels] / np.square(positions[own.labels]).sum()
+        slopes = weights @ np.array([own.means, means[own.labels]])
+        own_slope, slope = whiten(slopes)
+        share = own_slope @ slope / (own_slope @ own_slope + 1e-30)
+        deficit = max(self._data.parameters.min_slope_share - share, 0)
+        return np.asarray(means + deficit * np.outer(positions, slopes[0]))
 
     def detect_move(self) -> bool:
         unlabelled = self._data.unlabelled
@@ -273,12 +291,17 @@ class ScaledSite:
         return np.asarray(rows / self.noise_scales)
 
     def _calibrate_blend(self, blend: ClassMeans | None, whiten: Whitener) -> Calibration:
+        # The samples of one recording share an error, which more of them do not reduce.
+        variance = self._data.parameters.session_variance * self.autocorrelation
+        own = self._own._replace(
+            counts=1 / (1 / self._own.counts + variance * (self._own.labels > 0))
+        )
         if blend is None:
-            return fit_calibration(self._own, self._ages, None, whiten)
+            return fit_calibration(own, self._ages, None, whiten)
         blend = screen_blend(blend, self._data.labels, whiten)
-        calibration = fit_calibration(self._own, self._ages, blend, whiten)
+        calibration = fit_calibration(own, self._ages, blend, whiten)
         if (is_outlier := calibration.find_blend_outliers()).any():
-            return fit_calibration(self._own, self._ages, blend.select(~is_outlier), whiten)
+            return fit_calibration(own, self._ages, blend.select(~is_outlier), whiten)
         return calibration
 
     @cached_property

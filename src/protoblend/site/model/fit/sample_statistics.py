@@ -34,6 +34,8 @@ class SampleSummary(NamedTuple):
     # The noise of all samples, and of those with a count above 0.
     scatter: Scatter
     occupied_scatter: Scatter
+    # From 0 to 1: that of the noise of consecutive samples of an occupied group.
+    autocorrelation: float
 
 
 class SampleSet(NamedTuple):
@@ -65,21 +67,26 @@ class SampleSet(NamedTuple):
         # The residuals of the occupied room, and of the empty one.
         pending: tuple[list[NDArray[np.float32]], ...] = [], []
         scatters = 2 * [Scatter(np.zeros(2 * means.shape[1:], np.float32), 0)]
-        is_empty = keys % CLASS_COUNT == 0
+        is_empty, squared_steps = keys % CLASS_COUNT == 0, np.zeros(means.shape[1])
         for key, mean, part in zip(keys, means, is_empty.tolist(), strict=True):
             rows = scaler.scale_rows(self.get_rows(groups == key))
             mean[:] = rows.mean(axis=0)
             rows -= mean
+            if not part:
+                squared_steps += np.square(np.diff(rows, axis=0)).sum(axis=0)
             pending[part].append(rows.astype(np.float32))
             if sum(map(len, pending[part])) >= _BATCH_SIZE or key == keys[is_empty == part][-1]:
                 scatters[part] = scatters[part].add_rows(np.concatenate(pending[part]), 1)
                 pending[part].clear()
         occupied, empty = (scatter.matrix for scatter in scatters)
+        # Without correlation, a step has twice the variance of a sample.
+        ratios = (squared_steps + 1e-30) / (2 * np.diag(occupied).astype(np.float64) + 1e-30)
         return SampleSummary(
             ClassMeans(keys % CLASS_COUNT, counts.astype(np.float64), means),
             ages,
             Scatter(occupied + empty, (counts - 1).sum()),
             Scatter(occupied, (counts - 1)[~is_empty].sum()),
+            max(float((1 - ratios).sum()) / max(len(ratios), 1), 0),
         )
 
 
