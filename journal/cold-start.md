@@ -156,6 +156,33 @@ two rounds of uploads and two closes. That was one run, stopped before the seal.
 loading a checkpoint still have steps that grow with the fleet, and `/readyz` took up to 0.6 s during the
 start with a million sites.
 
+## With the storage and compute processes
+
+The same benchmark, with twelve nodes on an otherwise idle AMD EPYC virtual machine of 32 cores. The commits ran alternately.
+
+| Seconds | b5916678 | 55139153 |
+|---|---|---|
+| All blends | 43.4, 43.1, 42.2 | 37.9, 40.2, 36.3 |
+| CPU of all nodes | 753, 751, 736 | 650, 658, 635 |
+| A worker: loading, preparing and planning | 12.2 to 13.1 | 7.2 to 8.0 |
+| A worker's storage process, CPU | 10 | 4 |
+
+In the run of 40.2 s, one aggregator was ready only after 40 s, and loaded for 13 s. The cause is not known. A first start with empty workers took 80 s (one run).
+
+- **One pass.** Records within 128 KB share a read, so reading the references and then the own shards read nearly each segment twice.
+- **One hashing thread.** `hashlib` releases the GIL for each record, and concurrent reads woke each other every time. Beside busy processes, a record took
+  34 to 39 microseconds with 4 or 12 threads, and 12 with one. With a lock around the verification it took 13 to 19.
+- **A preload during the replay** came after that table. The state process sends the checkpoint's latest uploads, and the compute process reads its share from its own disk.
+  Three aggregators on 4 shared cores had 88% to 100% of 268,000 uploads when their jobs started, and then loaded for 3 to 4 s. Its gain with twelve nodes was not measured.
+  Sending the unconfirmed state instead would also hide the snapshot's 2 s, but would replay the log twice.
+
+**The target of 25 s is missed.** A worker is ready after 12 s, has its snapshot after 14.5 s, and needs 12.5 s for its tiles on two threads. So even without any loading it
+would finish after 28 s. The tiles take 300 microseconds a site here, with 24 threads on 32 virtual cores, and 180 alone. In this fleet 2% of the sites compare
+their curve with nearly every candidate, which is a sixth of that time.
+
+`rounds replay --strategy fedapa` took 61 s on this cluster, although its nodes were mostly idle. Each of its 60 requests waited 0.9 s for reads of the log, which a large fleet spaces.
+With six at a time it took 48 s, on 4 cores that three computing nodes shared (one run).
+
 ## A lost reference upload
 
 It still costs its round, though [from 0.3.1](bugs/bug-lost-reference-upload.md) only in its space.

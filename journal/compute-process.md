@@ -47,7 +47,7 @@ stay unchanged. A fleet whose uploads never pause starts no such job.
 
 **One late upload discards everything.** A real fleet of 400,000 will rarely be silent for the last 15 s, so plan with the figures
 without it. The load driver's uploads end at 95% of a round by default, which favours it unless one of its SDK sites is late; `--upload-window 0.998` does not. An early job also
-holds a second prepared round and a second board. Keeping the blends if only a site outside the reference set has changed was not built.
+holds a second prepared round and a second board. [One late reference changes every blend](job-start.md), so keeping a part was not built.
 
 ## Measurements
 

@@ -359,6 +359,37 @@ the CPU's limit. A fifth is Python, copies and page faults, and no other step is
 **The versions** are one table of flags in `versions.py`. A table of functions would have put every stage's module below the table and
 above it at once, and a compiled kernel can read a flag but cannot call a Python function.
 
+## Sixth attempt: what remains is spread thinly
+
+A shared Zen 5, `perf` without hardware counters. A site of the load driver's fleet is compared with 4,400 candidates, of which 2,900 are within
+its cutoff. It takes 630 rows from 370 peers. Of its 21,000 pairs of rows, 9,000 are for the local scales. Every change kept the digest of all compared blends.
+
+| Change | Step | Before, after | Kept |
+|---|---|---|---|
+| Take the pivot from each lane's minimum, and rank 32-bit keys | Selection, as a share of the tiles' time | 10.8%, 7.7% | Yes |
+| Prefetch the next site's keys at once, not while collecting | Type rules | 1.1%, 2.1% | No |
+| Parts of 384 sites instead of 192 | User time of all tiles | 21.2 s, 19.9 s | Yes, with the freed memory kept. Without that, page faults took most of the gain |
+| Tiles of 1,536 sites | The same | 21.5 s, 20.8 s | No: twice the scratch space |
+| The product in its own function, with inline assembly | The same | 1% to 2% less | No |
+| Compare curves only up to the site's own limit, not four times it | Tiles of 60,000 sites in cohorts of ten | 5.7 s, 2.2 s | Yes |
+
+The last change took a site of a small cohort from 14,600 comparisons of curves to 220. Only a site with few labels searches that far, and for it nothing changed.
+
+| CPU seconds, side by side or in turn | Before | After |
+|---|---|---|
+| A third of 400,000 (3 runs) | 19.8 (18.9 to 20.7) | 16.6 (15.9 to 17.1) |
+| A third of 60,000 in cohorts of ten (1 run) | 38.3 | 17.5 |
+| 4,000 typical (medians of three times 5 runs) | 0.41, 0.52, 0.49 | 0.43, 0.42, 0.52 |
+
+"After" leaves out [describing the uploads](job-start.md), which takes 0.6 s for that third and 0.02 s for 4,000. **The kernel is no faster at 4,000 sites.**
+
+**What stands in the way.** At 400,000 sites a site takes about 115 microseconds, against a roofline of 41. Products and keys are 23% of the tiles' time,
+sums and loading holders 14%, selection 8%, screening 6%, and Python with NumPy and copies 20%. Outside the products, no loop exceeds 3%.
+Encoding blends in a kernel would save an estimated 5%, and would repeat the wire format.
+
+**Small cohorts without tags still cost three times as much.** Each is compared with 16,384 candidates, and the preparation compares every reference with 8,192 to find its links.
+That is 9 of the 17 s above, on every node. A bound from some of the dimensions excludes nobody, because unrelated sites are only just beyond the limit.
+
 ## Not built
 
 - **Exact pruning by bounds.** In the typical fleet, cohorts are only about twice the distance limit apart. So neither a ball around a
@@ -369,5 +400,5 @@ above it at once, and a compiled kernel can read a flag but cannot call a Python
   by class, and it gains nothing on unclustered fleets.
 - **Panels without absent lanes** would save an estimated 5% to 8% at 4,000 sites and 9 classes, and
   less in larger fleets, whose groups are more uniform.
-- **Preparing while the round is open.** Centres and feature weights depend on the closed round. The
-  site table does not, and could be filled as uploads arrive.
+- **Preparing while the round is open.** Centres and feature weights depend on the closed round.
+  [Only an upload's description](job-start.md) does not.

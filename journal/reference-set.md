@@ -84,3 +84,6 @@ first full list. By itself, that took common sites from 1.832 to 1.809 under the
 **What is left.** One or two sites with a wrong type still dominate the MAE of 50 hotel rooms. Removing
 0.1% of the fleet moved one group by 64% with all pairs, and by 65% with the reference set. So on
 `motion` a single run cannot show that every cohort is within 10%.
+
+**A rare class below a common highest one can still be missed.** A sketch has room for one class. All 21 would take the bits of the hash that keeps priorities
+stable. A class drawn from the site's own would show a sole holder only by chance, and a hash of the classes marks nothing in a fleet whose class sets vary.

@@ -1,0 +1,82 @@
+# The start of a job, and what can precede the close
+
+## The problem
+
+At 400,000 sites on three nodes of 4 cores, a node published its first blend 4 to 6 s after the close, and its compute process used
+34 CPU seconds, of which 9 were system time. The nodes were 95% busy, so a step that merely overlaps another gains nothing: work had
+to move before the close, or go away.
+
+Unless stated, figures are from a shared AMD EPYC (Zen 5) virtual machine at a load of 30 to 100, on which equal code varied by a factor of two.
+
+## Blends cannot be computed while uploads arrive
+
+The plan was that a late upload discards only the blends that depend on it. In the load driver's fleet of 400,000 sites, all of them do:
+
+| Late uploads | The reference set stays the same in | Trials |
+|---|---|---|
+| 1 | 85% | 200 |
+| 4 | 60% | 60 |
+| 16 | 0% | 60 |
+| 64 | 0% | 20 |
+
+When one reference was added, **each of 1,000 sampled blends changed**, in six of six trials. The centres, feature weights, cells and
+room type classifier come from evenly spaced samples, which one insertion shifts.
+
+| Option | Why it was not built |
+|---|---|
+| Keep an early job if the reference set is the same | It would survive about four late uploads. If each site reconnects once a day, about 40 do so during a job. It also needs a new input digest in every stored blend |
+| Predict that absent sites will repeat their uploads | With uploads spread over the round, about three references a second really change. Sites that go offline would be wrong predictions too |
+| Stable samples in algorithm version 5, and a repair of single blends | The samples have at least 600 of 51,000 references, so 20 changed references discard everything in a fifth to two fifths of the rounds, and the p99 stays. A reference is a candidate in 9% of the cells, so a repair would have to track single holders. These are estimates |
+| Statistics from the previous round, or references by arrival time | A blend would no longer be a function of its round's acknowledged uploads (P2) |
+
+So the [early job](compute-process.md#computing-before-the-close) is unchanged, and helps only a fleet that is silent before the close.
+
+## What does move before the close
+
+| Change | Step, for a third of 400,000 sites | Before | After |
+|---|---|---|---|
+| Describe an upload when it is read, and build a table for each tile, not for all sites | Planning, CPU seconds | 1.5 to 1.7 | 0.3 to 0.4 |
+| The same | Memory of a plan | 111 MB | Under 20 MB |
+| Allocate the board's pages before the close | System time while tiles run | 0.8 to 4.2 s | Not measured by itself |
+
+A description has the addresses, classes and sample counts as bytes, and one shared object for the tags that the kernel reads. It
+costs 3 microseconds, once for each changed upload. An index takes unchanged uploads from the previous one by array operations, which
+replaced the cache by site. Parsing stored payloads in a kernel would also have saved their decoding, but needed a second path for callers with `Upload` objects.
+
+**Page faults were the surprise.** This virtual machine returns free pages to its host after 2 s. A new page then costs about 4 ms for each MB, which was
+45% of the first preparation, and 12% of the tiles' time for the board. A later preparation reuses the pages that the previous round has just freed. The
+old board is freed only after the new one is full, so the new one is written with zeros before the close. That leaves the peak memory as it was.
+
+**A flood of uploads** made a node read and decode uploads that were replaced a moment later. A site's second upload in a round is now
+prefetched only near the close.
+
+## Memory
+
+| Part of the compute process at 400,000 sites, estimated from sizes | GB |
+|---|---|
+| References, own and standby shards | 1.3 |
+| Two boards around a close | 1.8 |
+| The prepared round, and scratch space | 0.6 |
+| The state, indexes, summaries and the program | 0.5 |
+
+A failed node adds up to 1.4 GB. **These were not reduced.** Without standby shards, a failover would wait for 67,000 random reads. A board could
+shrink before the close to the sites that have not uploaded yet, but a client that repeats its request would then cost a computation, just before the peak.
+
+In a small fleet the program dominates. Cached kernels kept their LLVM bitcode, and without it the anonymous memory after the golden round is 71 MB
+instead of 94. Tiles are smaller if a thread would get fewer than four, which also halves the scratch space at 4,000 sites.
+
+## Workers and etcd
+
+Workers read the commit records, but still append to etcd, and poll it twice a second while idle. The plan was to send their appends through an aggregator.
+The table has the sums of three members' own counters over 15 s, with uploads to random nodes.
+
+| Uploads a second | Workers | Calls a second | KB sent a second | Cores |
+|---|---|---|---|---|
+| 0 | 0 | 42, 42 | 2.2, 2.1 | 0.09, 0.10 |
+| 0 | 3 | 51, 51 | 2.5, 2.6 | 0.11, 0.13 |
+| 100 | 0 | 135 | 31 | 0.45 |
+| 100 | 3 | 136, 138 | 84, 85 | 0.50, 0.51 |
+
+A second run without workers reached only 85 uploads a second, and is left out. The bytes grow with the writers, because each append reads the others' entries.
+The calls do not, because the spacing of batches grows with the nodes. At 400,000 sites etcd has 3% of the nodes' CPU time. A relay would move those
+reads to the aggregators' state processes, which are nearer to their limit, and add a hop to each receipt. **It was not built.** More than three workers were not measured.
