@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from benchmarks.node_usage import list_children, start_nodes
+from protoblend.protocol.errors import UnavailableError
 
 FAULTS = "none", "pause", "kill", "restart", "reconnect"
 # Before the node has delivered any blend.
@@ -25,10 +26,12 @@ async def sleep_until(unix_time):
 
 
 async def wait_for_round(admin, round_number):
-    """Return the `CurrentRound` once `round_number` or a later round is open."""
-    while (current := await admin.get_current_round()).round < round_number:
+    """Return the `CurrentRound` once `round_number` or a later round is open, after any outage."""
+    while True:
+        with contextlib.suppress(UnavailableError):
+            if (current := await admin.get_current_round()).round >= round_number:
+                return current
         await asyncio.sleep(_ROUND_POLL_SECONDS)
-    return current
 
 
 class NodeHost:
