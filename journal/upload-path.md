@@ -18,7 +18,8 @@ With 4,000 sites, it took 1.1 to 1.9 s in every round but the first, against 0.6
 after the scheduled close. Their sites asked for the open round while the close was being committed, got the closing round, and
 asked again after 1 to 2 s. Version 0.3.1 read the log through etcd, which probably queued that read behind the close.
 
-Such a request now waits for the next round, until the close is 0.5 s overdue.
+Such a request now waits for the next round, until the close is 0.5 s overdue. With 3,000 sites on the busy machine, the slowest receipts
+of five rounds then took 0.27 to 0.47 s.
 
 ## What each change gained
 
@@ -92,6 +93,8 @@ with 30,000 and 30 s. Steal time is that of all cores while the uploads were off
 | | 17,000 unchanged | 6,154 | None | 316,712 | | 9.9 | 106 s |
 
 **Both targets were missed,** and the last two rows show that the throughput still collapses when the host takes away much of the CPU time.
+It also fell to 3,200 new and 3,700 unchanged uploads a second when the final code shared 7 cores of the busy machine with the driver. Sites then made
+three times their usual handshakes. Those two runs had every check, and no violation.
 
 ## What stands in the way
 
