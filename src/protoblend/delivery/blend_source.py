@@ -85,7 +85,9 @@ class BlendSource:
                     async for batch in iterate_batches(fetches, _BLENDS_PER_MESSAGE):
                         job.publish_blends([blend for fetch in batch if (blend := await fetch)])
             finally:
-                job.request_blends(site_ids)
+                # The polls on the board of a job that has ended are checked again.
+                if not job.task.done():
+                    job.request_blends(site_ids)
 
     def _list_holders(self, round_number: int, site_id: str) -> list[NodeAddress]:
         """Return the other nodes that should hold the blend. A standby has old rounds only."""

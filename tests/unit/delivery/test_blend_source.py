@@ -135,6 +135,16 @@ async def test_a_lookup_of_an_own_site_awaits_the_live_job(node):
     assert [(await lookup).space for lookup in lookups] == ["job", "recomputer"]
 
 
+async def test_a_job_that_ends_before_a_fetch_starts_gets_no_request(node):
+    gate, job = Gate(node, "call"), node.job
+    node.source.request_blends(1, ["a"])
+    node.close_round()
+    await gate.wait_until_reached()
+    gate.open()
+    await wait_until(lambda: not job._hold_count, interval_seconds=0.001)
+    assert job.board.find_blend("a") is None
+
+
 async def test_a_close_during_a_failed_fetch_does_not_change_the_round(node):
     gate = Gate(node, "call")
     request = asyncio.create_task(node.request_blend(1, "a"))
