@@ -83,6 +83,25 @@ with a load of 50 to 90, so the figures show only the direction. Each cell has t
 
 The receipts were faster too, because the delivery ended sooner.
 
+## What remains
+
+With all changes, 100,000 sites ran on three nodes of one core, which is the target's load for each core. Rounds lasted 400 s, and the next round's uploads overlapped the
+delivery. Each row is **one run**, on its own virtual machine. One core has the same fixed costs as four, so these are worse than the target's case.
+
+| Fault | End of the tiles, s | Close to blend p50, s | p99, s |
+|---|---|---|---|
+| None | 16.6 | 15.1 | 20.4 |
+| A node paused | 15.1 | 16.5 | 27.6 |
+| A node killed | 13.4 | 13.3 | 29.3 |
+| 37.5% reconnect | 11.9 | 13.5 | 52.0 |
+
+- **The cores are full.** Without a fault, a node's compute process took 10.9 s up to the 90th percentile, its front ends 4.3 s and its state process 2.0 s.
+  That is 130 microseconds of the front ends for each blend, against 370 before.
+- **The priority has a price.** The front ends got 0.15 cores until the tiles ended, and spent them on blends. Almost no receipt was given for 13 to 17 s.
+  A niceness between 8 and 16 was not measured.
+- **The tail after a fault needs handshakes.** Sites without a standby connection queue with those of the waiting uploads. After the reconnection, three cores
+  made 1,100 to 1,500 handshakes a second, and six sites missed the 60 s.
+
 ## Not built
 
 | Option | Why not |
