@@ -387,8 +387,8 @@ The last change took a site of a small cohort from 14,600 comparisons of curves 
 sums and loading holders 14%, selection 8%, screening 6%, and Python with NumPy and copies 20%. Outside the products, no loop exceeds 3%.
 Encoding blends in a kernel would save an estimated 5%, and would repeat the wire format.
 
-**Small cohorts without tags still cost three times as much.** Each is compared with 16,384 candidates, and the preparation compares every reference with 8,192 to find its links.
-That is 9 of the 17 s above, on every node. A bound from some of the dimensions excludes nobody, because unrelated sites are only just beyond the limit.
+**Small cohorts without tags still cost almost four times as much.** Each is compared with 16,384 candidates, and the preparation compares every reference with 8,192 to find its links.
+The preparation is 9 of the 17 s above, on every node. A bound from some of the dimensions excludes nobody, because unrelated sites are only just beyond the limit.
 
 ## Not built
 

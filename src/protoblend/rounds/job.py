@@ -113,6 +113,9 @@ class RoundJob:
     def request_blends(self, site_ids: list[str]) -> None:
         """Compute the blends of these waiting sites first. They must be in the round."""
         assert self.board is not None
+        # The board of an ended job is withdrawn, and its polls then look their blends up.
+        if self.task.done():
+            return
         rows = self.board.find_rows(site_ids)
         rows = rows[~self.board.mark_published(rows)]
         self._awaited_rows.update(rows.tolist())

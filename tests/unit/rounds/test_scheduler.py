@@ -190,6 +190,15 @@ async def test_a_job_that_the_next_close_retires_still_serves_its_waiters(node):
     assert (job.loaded, node.scheduler.get_live_job().round) == (None, 2)
 
 
+async def test_a_job_that_has_ended_ignores_a_late_request(node):
+    job = await node.close_round()
+    await job.wait_for_assigned_sites()
+    await node.close_round()
+    await asyncio.wait([job.task])
+    job.request_blends(SITE_IDS)
+    assert list_published(job) == sorted(list_owned_sites("c"))
+
+
 async def test_a_retired_job_ends_although_the_kernel_failed_its_check(node):
     node.is_verified.clear()
     job = await node.close_round()
