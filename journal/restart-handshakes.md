@@ -56,6 +56,32 @@ python -m benchmarks.fleet_load --nodes 1 --cores-per-node 1 --sites 16000 --int
 
 The last row's node was idle from second 22 on. Its last sites slept in a backoff of up to 15 s.
 
+**SDK sites** ran alternately on an idle machine of 32 cores, with the host's group P-384 and
+[the earlier command](handshake-cost.md#waiting-instead-of-backing-off). Every history passed.
+
+| Version | Last blend, from the nodes' start | Highest rate of blends |
+|---|---|---|
+| b5916678 | 32.6, 25.2, 25.8 s | 820, 820, 800 a second |
+| ad9217ca | 24.5, 23.6, 31.6 s | 820, 900, 780 a second |
+
+The worst run of ad9217ca waited 9 s for its host's processors. The other two took 1.7 and 1.8 times the limit that their highest rates
+give, so **the target of 1.4 is missed.** The first blend comes 5 to 7 s after the start, which is 0.4 to 0.5 of that limit.
+
+## What stands in the way
+
+**400,000 sites on three nodes of 4 cores still miss the 60 s.** With reservations but the long backlog, the last blend came after
+104 s, in one run with profilers. With the short backlog, these are single runs of 100,000 sites on three nodes of one core:
+
+| Case | Blends from the nodes' start |
+|---|---|
+| No uploads for the next round | p50 42 s, last 82 s. The tiles ended at 21 s |
+| The next round's uploads begin at once, on a slower machine | 26% within 60 s. The tiles ended at 34 s, and no core was idle |
+
+It is CPU time, and not repeated handshakes: a site made 1.02 in the run of 104 s. Once the round was computed, a site cost 1.14 ms in
+the front ends, including the shedding, 0.17 ms in the state process and 0.12 ms in the compute process. That is 48 s of all 12 cores, beside
+starting, loading and computing. The bare handshake alone takes 19 s. Sixty seconds so need more cores, or a TLS library
+with cheaper handshakes than OpenSSL 3.0.
+
 ## What gained nothing
 
 | Trial | Result |
