@@ -5,13 +5,14 @@ import math
 import numpy as np
 import pytest
 
-from protoblend import CsiExtractor, read_packets
+from protoblend import CsiExtractor, SiteModel, create_encoder, read_packets
 from protoblend.simulation.csi.room import Period, Room
 from protoblend.simulation.csi.writers import generate_capture
 from protoblend.site.csi import dating
 from protoblend.site.csi.packets import Packet
 from protoblend.site.csi.reader import FORMAT_NAMES
 from protoblend.site.csi.stillness import PRESENCE_THRESHOLD, StillnessTracker
+from tests.support.promises import BrokenPromiseError, check_promise
 
 MOTION_INDEX = CsiExtractor.feature_names.index("csi1_motion_320ms")
 
@@ -122,6 +123,19 @@ def test_a_breathing_person_has_a_higher_still_score_than_the_empty_room():
     empty, still = (extract_rows(generate_packets(0, count, 100, 25)) for count in (0, 1))
     assert still[40].still_score is None
     assert empty[-1].still_score < PRESENCE_THRESHOLD < still[-1].still_score
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="still_people_count_as_0")
+def test_people_who_keep_still_are_counted():
+    empty, one, two, still = (
+        np.array([row.features for row in extract_rows(generate_packets(*counts, 30, 25))])
+        for counts in [(0, 0), (1, 0), (2, 0), (0, 2)]
+    )
+    model = SiteModel(create_encoder(empty.shape[1]))
+    model.add_samples(np.vstack([empty, one, two]), np.arange(3).repeat(len(empty)))
+    assert model.predict(two).min() > 0
+    with check_promise():
+        assert model.predict(still).mean() > 0.5
 
 
 def test_a_count_is_held_in_the_interval_until_the_room_is_quiet():
