@@ -33,7 +33,7 @@ _SCENARIOS = ("deployment", "standard", "wrong_tags", "gain_change", "mostly_emp
 _ANSWERS = ("4 random", "4 answers", "4 late answers", "10 answers")
 _SEEDS = (401, 402)
 # No constant of the site model was chosen on these labels and fleets.
-_SHARING_SEED, _SHARING_FLEET_SEED = 4, 404
+_SHARING_SEED, _SHARING_FLEET_SEED = 5, 405
 _SHARING_ROWS_PER_HOUR, _SHARING_SITE_COUNT = 300, 100
 _SHARING_FIGURES = ("harmed %", "ok %", "wrong ok %", "ok coverage")
 

@@ -20,8 +20,9 @@ _MAX_OK_ERROR, _SMALL_ROOM_CAPACITY = 3, 10
 _MAX_WIDTH = 3.9
 # The share of the occupied rows at the highest label, until the site has unlabelled rows.
 _PRIOR_TOP_SHARE = 0.5
-# In counts. Smaller deviations do not lower a risk further.
-_MIN_DEVIATION = 0.2
+# In counts. Smaller deviations do not lower a risk further. Few samples understate the noise, so
+# the second value is added for the risks within the labels, at a label deficit of 1.
+_MIN_DEVIATION, _DEFICIT_DEVIATION = 0.2, 0.4
 # The exponents of a row's deviation in `Support.risks`.
 _DEVIATION_EXPONENTS = np.array([1.3, 3.0, 1.1, 2.4])[:, None]
 # With this support, a class has half the `peer_deficit` of one without a blend. It is that of one
@@ -33,6 +34,8 @@ class Support(NamedTuple):
     # `[risk, count]`, at a deviation of one count: too high, too low within the labels, too low in
     # a fuller room, and a crowd that is counted as 0.
     risks: Floats
+    # `[risk, 1]`: see `_MIN_DEVIATION`.
+    min_deviations: Floats
     is_possible: Booleans
     # For each count: half the width of an `ok` row's interval, at a deviation of one count.
     margins: Floats
@@ -43,7 +46,7 @@ class Support(NamedTuple):
         self, counts: Integers, deviations: Floats, widths: Integers, unadapted_counts: Integers
     ) -> Booleans:
         """`deviations` are those of the curves' posteriors from the count."""
-        deviations = np.maximum(deviations / self.scale, _MIN_DEVIATION)
+        deviations = np.maximum(deviations / self.scale, self.min_deviations)
         risks = self.risks[:, counts] * deviations**_DEVIATION_EXPONENTS
         # Adapting can move class 0 onto steady rows of a crowd.
         risks[-1] *= np.exp(0.85 * np.minimum(unadapted_counts / self.scale, 4))
@@ -90,9 +93,9 @@ def estimate_support(
         beyond_share = unadapted.compute_occupied_share(unadapted.beyond_probabilities)
     risks = np.array(
         [
-            9.0 * may_be_lower * evidence**-2.9 * deviations**0.9,
+            4.5 * may_be_lower * evidence**-2.9 * deviations**0.9,
             50.0 * may_be_higher * evidence**-1.85 * deviations**1.7 * np.exp(0.6 * peer_deficits),
-            0.32 * may_be_fuller * np.exp(10.5 * top_share + 5 * beyond_share + peer_deficits),
+            0.38 * may_be_fuller * np.exp(10.5 * top_share + 5 * beyond_share + peer_deficits),
             2.6 * (counts == 0),
         ]
     )
@@ -101,7 +104,9 @@ def estimate_support(
     # The empty room is far from all other counts, and is recognized without labels.
     is_possible[0] |= main.adaptation.empty_room is not None
     margins = 0.87 * np.exp(0.55 * autocorrelation + 0.2 * peer_deficits)
-    return Support(risks, is_possible, margins, scale)
+    min_deviations = np.full((len(risks), 1), _MIN_DEVIATION)
+    min_deviations[:2] += _DEFICIT_DEVIATION * data.label_deficit
+    return Support(risks, min_deviations, is_possible, margins, scale)
 
 
 def _compute_label_evidence(data: SiteData) -> float:
