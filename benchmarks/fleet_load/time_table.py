@@ -154,9 +154,8 @@ class TimeTable:
         for index, node in enumerate(self._nodes):
             delays = blends["time"][blends["node"] == index] - self._start_time
             if len(delays):
-                computed_count, phase_times = self._jobs[node] or (0, {"tiles": np.inf})
-                print(
-                    f"    {node.name} computed {computed_count:,} blends by "
-                    f"{phase_times['tiles'] - self._start_time:.2f} s, and delivered "
-                    f"{len(delays):,}: {figures.format_latencies(delays)}"
-                )
+                work = "logged no job"
+                if job := self._jobs[node]:
+                    work = f"computed {job[0]:,} by {job[1]['tiles'] - self._start_time:.2f} s"
+                latencies = figures.format_latencies(delays)
+                print(f"    {node.name} {work}, and delivered {len(delays):,}: {latencies}")
