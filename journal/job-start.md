@@ -37,7 +37,7 @@ So the [early job](compute-process.md#computing-before-the-close) is unchanged, 
 |---|---|---|---|
 | Describe an upload when it is read, and build a table for each tile, not for all sites | Planning, CPU seconds | 1.5 to 1.7 | 0.3 to 0.4 |
 | The same | Memory of a plan | 111 MB | Under 20 MB |
-| Allocate the board's pages before the close | System time while tiles run | 0.8 to 4.2 s | Not measured by itself |
+| Allocate the board's pages before the close | System time of a third of the tiles, 3 runs | 0.32 to 0.40 s | 0.16 to 0.26 s |
 
 A description has the addresses, classes and sample counts as bytes, and one shared object for the tags that the kernel reads. It
 costs 3 microseconds, once for each changed upload. An index takes unchanged uploads from the previous one by array operations, which
@@ -46,9 +46,10 @@ replaced the cache by site. Parsing stored payloads in a kernel would also have 
 **Page faults were the surprise.** This virtual machine returns free pages to its host after 2 s. A new page then costs about 4 ms for each MB, which was
 45% of the first preparation, and 12% of the tiles' time for the board. A later preparation reuses the pages that the previous round has just freed. The
 old board is freed only after the new one is full, so the new one is written with zeros before the close. That leaves the peak memory as it was.
+In the table's runs the host still had the pages, so the gain with new pages, which cost up to 3.5 s for a board, was not measured.
 
 **A flood of uploads** made a node read and decode uploads that were replaced a moment later. A site's second upload in a round is now
-prefetched only near the close.
+prefetched only near the close. A test counts the reads; the saved CPU time was not measured.
 
 ## Memory
 
