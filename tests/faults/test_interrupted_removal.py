@@ -1,10 +1,15 @@
-"""A node dies while another is being removed."""
+"""A node dies while another is being removed, or just after that."""
 
 import asyncio
 import contextlib
 
+import pytest
+
+from protoblend.admin.client.api import AdminClient
+from protoblend.admin.provisioning.nodes import remove_node
 from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import run_cli, wait_until
+from tests.support.faults.scenarios import create_matrix
 from tests.support.operations import run_round
 
 
@@ -38,3 +43,25 @@ async def test_dead_node_is_removed_instead_of_the_one_whose_removal_waits_for_i
     status = await cluster.admin.get_status("node1")
     assert [node.name for node in status.nodes if node.is_voter] == ["node1", "node3"]
     await asyncio.to_thread(run_round, config, tokens)
+
+
+@pytest.mark.parametrize("role", create_matrix(("leader", "follower"), quick=["leader"]))
+async def test_one_of_three_nodes_may_die_as_soon_as_a_fourth_is_removed(create_cluster, role):
+    cluster = await create_cluster(start=False)
+    initial_names, new_node = cluster.local.node_names, cluster.add_node("aggregator")
+    for injector in cluster.injectors.values():
+        injector.environment["FAULT_DEFECT"] = "late-member-removal"
+        injector.set_faults(defect=True)
+    cluster.start_nodes(*initial_names)
+    await cluster.wait_until_ready()
+    removed_node, killed_node = await cluster.choose_nodes(role, 2)
+    cluster.start_nodes(new_node)
+    await cluster.wait_until_ready()
+    # The fixture's client does not know `new_node`.
+    async with AdminClient(cluster.local.cluster, retry_seconds=60) as cluster.admin:
+        await wait_for_heartbeats(cluster, {*initial_names, new_node})
+        await remove_node(cluster.admin, removed_node)
+        await cluster.kill_nodes(killed_node)
+        open_round = (await cluster.admin.get_current_round()).round
+        assert (await cluster.admin.close_round(open_round)).round == open_round + 1
+    assert any(injector.was_triggered("defect") for injector in cluster.injectors.values())

@@ -74,6 +74,7 @@ class StatusReader:
             nodes=summaries,
             started_at=self._started_at,
             removed_names=list(removed_names),
+            pending_removal_names=self._role.list_pending_removals(),
             unix_time=time.time(),
             has_unfinished_rotation=self._tls.has_unfinished_rotation
             or (state is not None and _has_removal_without_rotation(state))

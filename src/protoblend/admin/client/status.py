@@ -39,6 +39,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     nodes: list[NodeSummary]
     # `cluster.toml` may still list them.
     removed_names: list[str] = []
+    # As in `NodeStatus`, from the same view as `removed_names`.
+    pending_removal_names: list[str] = []
     # The median of the nodes' clocks.
     unix_time: float | None = None
     has_unfinished_rotation: bool = False
@@ -111,6 +113,7 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
         silent_workers=[node.name for node in silent if node.role == "worker"],
         nodes=summaries,
         removed_names=best_view.removed_names,
+        pending_removal_names=best_view.pending_removal_names,
         unix_time=statistics.median_low(unix_times) if unix_times else None,
         has_unfinished_rotation=any(item.has_unfinished_rotation for item in views),
         certificate_expiries={node.name: node.certificate_expiries for node in best_view.nodes}

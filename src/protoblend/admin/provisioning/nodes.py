@@ -207,6 +207,8 @@ async def remove_node(client: AdminClient, name: str) -> list[Path]:
         if sum(other.role == "aggregator" for other in status.nodes) <= MIN_VOTER_COUNT:
             raise AdminError(f"at least {MIN_VOTER_COUNT} aggregators must remain, so {name} stays")
         await _remove_voter(client, name)
+    if node.role == "aggregator":
+        await _wait_for_member_removal(client, name, is_known=_is_voter(status, name))
     LocalCluster(cluster.directory).stop([name])
     if node.role == "worker":
         await client.remove_node(name)
@@ -241,6 +243,17 @@ async def _remove_voter(client: AdminClient, name: str) -> None:
         return False
 
     await wait_for_status(client, check_removal, f"{name} is removed", CHANGE_TIMEOUT_SECONDS)
+
+
+async def _wait_for_member_removal(client: AdminClient, name: str, *, is_known: bool) -> None:
+    """If `is_known`, a view that does not list `name` as removed is outdated."""
+
+    def has_left_etcd(status: ClusterStatus) -> bool:
+        is_current = name in status.removed_names or (status.has_commit_log and not is_known)
+        return is_current and name not in status.pending_removal_names
+
+    goal = f"etcd has removed the member of {name}"
+    await wait_for_status(client, has_left_etcd, goal, CHANGE_TIMEOUT_SECONDS)
 
 
 def _update_worker_configs(cluster: Cluster) -> list[Path]:

@@ -127,6 +127,14 @@ class EtcdMembers:
         peer_url = self._own_address.format_url(self._own_address.etcd_peer_port)
         return any(peer_url in member.peer_urls for member in await self._list_members())
 
+    async def list_member_names(self, address: NodeAddress) -> set[str]:
+        """Return the names in the configuration that the member at `address` has applied."""
+        url = address.format_url(address.etcd_client_port)
+        result = await self._client.call_member(
+            url, "cluster/member/list", {}, _MemberList, _STATUS_TIMEOUT_SECONDS
+        )
+        return {member.name for member in result.members}
+
     async def replace_own_member(self) -> Learner:
         """Remove this node's old member and add a learner.
 

@@ -42,6 +42,7 @@ from protoblend.control.membership.etcd_monitor import (
 )
 from protoblend.control.membership.heartbeats import FailureDetector
 from protoblend.control.membership.leadership import LeadershipMonitor
+from protoblend.control.membership.removals import RemovalMonitor
 from protoblend.control.membership.slow_members import SAMPLE_INTERVAL_SECONDS
 from protoblend.control.membership.supervisor import Supervisor
 from protoblend.control.state.initial_state import create_initial_state
@@ -85,6 +86,7 @@ class Role(abc.ABC):
         self._reserve = DiskReserve(bundle.data_directory, bundle.config.min_free_disk_bytes)
         self._follower = follower
         self._replicator = replicator
+        self._removals: RemovalMonitor | None = None
 
     @abc.abstractmethod
     async def start(self) -> list[Loop]:
@@ -127,6 +129,10 @@ class Role(abc.ABC):
             return self._bundle.config.aggregators
         return max(memberships, key=lambda membership: membership[0])[1]
 
+    def list_pending_removals(self) -> list[str]:
+        """Return the names of the removed nodes that etcd's quorum may still count."""
+        return self._removals.list_pending_names() if self._removals else []
+
     def list_etcd_nodes(self) -> list[NodeAddress]:
         """This node comes first. Live nodes cover a changed membership."""
         live_nodes = self._heartbeats.list_live_nodes()
@@ -148,6 +154,10 @@ class Role(abc.ABC):
 
     def _list_disk_records(self) -> list[DiskRecord]:
         return []
+
+    def _monitor_removals(self, members: EtcdMembers) -> Loop:
+        self._removals = RemovalMonitor(self._follower, members, self.list_aggregators)
+        return run_periodically(self._removals.confirm_removals, _RECONCILE_INTERVAL_SECONDS)
 
     async def _allocate_reserve(self) -> None:
         await asyncio.to_thread(self._reserve.allocate_space)
@@ -187,7 +197,10 @@ class WorkerRole(Role):
         self._alarm: str | None = None
 
     async def start(self) -> list[Loop]:
-        return [run_periodically(self._check_alarms, _ALARM_INTERVAL_SECONDS)]
+        return [
+            run_periodically(self._check_alarms, _ALARM_INTERVAL_SECONDS),
+            self._monitor_removals(self._members),
+        ]
 
     def get_commit_failure(self) -> str | None:
         return self._alarm or self._heartbeats.get_majority_failure()
@@ -264,7 +277,7 @@ class AggregatorRole(Role):
         super().__init__(bundle, follower, replicator, heartbeats)
         address = bundle.config.node
         disk = Disk(bundle.data_directory, bundle.config.cluster_id)
-        members = EtcdMembers(etcd, address)
+        members = self._members = EtcdMembers(etcd, address)
         self._name = address.name
         self._is_start_recorded = False
         self._writer = RecordWriter(bundle.data_directory, follower, replicator.replica)
@@ -311,6 +324,7 @@ class AggregatorRole(Role):
             run_periodically(self._level_4_writer.write_entries, LEVEL_4_WRITE_INTERVAL_SECONDS),
             run_periodically(self._supervise_member, _SUPERVISION_INTERVAL_SECONDS),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
+            self._monitor_removals(self._members),
             run_periodically(
                 self._record_start, _START_RECORD_INTERVAL_SECONDS, self._is_start_unrecorded
             ),

@@ -12,6 +12,7 @@ import msgspec
 
 from protoblend.aggregation import PreparedRound
 from protoblend.control.consensus.record_log import RecordLog
+from protoblend.control.etcd.members import EtcdMembers
 from protoblend.control.log.interface import LogPage
 from protoblend.control.membership import disk_recorder, supervisor
 from protoblend.control.membership.disk import guard, identity
@@ -145,7 +146,20 @@ def install_kernel_memory_error(is_active):
     PreparedRound.__init__ = initialize_or_fail
 
 
+def install_late_member_removal(is_active):
+    """Remove an etcd member 3 s after the commit log has removed its node."""
+    remove_members = EtcdMembers.remove_members
+
+    async def remove_members_late(*arguments):
+        if is_active():
+            await asyncio.sleep(3)
+        await remove_members(*arguments)
+
+    EtcdMembers.remove_members = remove_members_late
+
+
 INSTALLERS = {
+    "late-member-removal": install_late_member_removal,
     "kernel-memory-error": install_kernel_memory_error,
     "early-acknowledgement": install_early_acknowledgement,
     "partial-round": install_partial_round,
