@@ -14,7 +14,8 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 | [label-requests](label-requests.md) | Which periods a site asks about | |
 | [drift](drift.md) | Drift between days | |
 | [model-ablation](model-ablation.md) | Which rules of the site model pay | |
-| [upload-masking](upload-masking.md) | Noise that needs no sample identity | |
+| [deterministic-masking](deterministic-masking.md) | A mask that is a function of the rows | |
+| [upload-masking](upload-masking.md) | Noise that needs no sample identity | By [deterministic-masking](deterministic-masking.md) |
 | [blend-trust](blend-trust.md) | How far a site trusts its blend | |
 | [ok-status](ok-status.md) | When a count is `ok` | |
 | [self-scoring](self-scoring.md) | How a site measures its error and gain | |
@@ -80,10 +81,17 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [time-table](time-table.md) | Where the time goes at full size, and hard traffic | |
+| [delivery-path](delivery-path.md) | Polls, watches and the open round in the front ends | |
+| [job-start](job-start.md) | What a node can do before the close, and workers' load on etcd | |
+| [upload-path](upload-path.md) | The cost of an upload, and overload | |
+| [front-end-cost](front-end-cost.md) | A front end's CPU time and memory, and how many start | |
+| [restart-handshakes](restart-handshakes.md) | Spending no handshake twice after a restart | |
+| [alternatives-compared](alternatives-compared.md) | Version 0.4.0 against its first commit, PostgreSQL and Flower | |
 | [state-in-arrays](state-in-arrays.md) | Sites and receipts in arrays | |
-| [storage-process](storage-process.md) | A process that stores and replicates uploads | |
-| [compute-process](compute-process.md) | A compute process, polls in the front ends, and computing before the close | |
-| [handshake-cost](handshake-cost.md) | What a handshake costs, and how long it may wait | |
+| [storage-process](storage-process.md) | A process that stores and replicates uploads | In part, by [upload-path](upload-path.md) |
+| [compute-process](compute-process.md) | A compute process, polls in the front ends, and computing before the close | In part, by [delivery-path](delivery-path.md) and [job-start](job-start.md) |
+| [handshake-cost](handshake-cost.md) | What a handshake costs, and how long it may wait | In part, by [restart-handshakes](restart-handshakes.md) |
 | [costs-of-0.4.0-fixes](costs-of-0.4.0-fixes.md) | What the fixes of 0.4.0 cost in speed | |
 | [load-driver](load-driver.md) | A driver that holds 800,000 TLS connections on one machine, and version 0.3.1 under it | |
 | [scheduling](scheduling.md) | Which node computes which blend | |
