@@ -149,16 +149,42 @@ Nothing else moved the trade of gain against harm:
 - A free move of 0.25 gained 0.01 on `latent`, and harmed 12% to 20% of the recorded sites with 30 labels or more.
 - A free move that grows with the signal's clarity, or with the variance that the blend removes from the curve, was searched back to about nothing.
 
+## The second rule
+
+The [drift terms](drift.md#the-second-attempt) changed both curves, and the first rule then missed the harm's limit in 17 of about 60 groups of sites. I saved the rows of 8,880 sites, and searched each family of
+rules by CMA-ES, for the gain with a penalty on each group's harm. Families were compared on seed 1, `multipath` and CSI after a search on the rest. The final constants used both seeds.
+[Accuracy](../docs/accuracy.md#harm-and-the-status-ok) has a further seed.
+
+| Search on seed 0, scored on seed 1 | Same, 3 | Same, 30 | Same, low | Other, 10 | Other, 30 | Other, 100 | Groups over the limit |
+|---|---|---|---|---|---|---|---|
+| The first rule | 8 / 0.11 | 11 / 0.02 | 3 / 0.43 | 10 / 0.05 | 13 / -0.04 | 16 / -0.09 | 15 |
+| Its constants, searched again | 10 / 0.11 | 4 / 0.02 | 1 / 0.12 | 5 / 0.05 | 5 / 0.02 | 7 / -0.03 | 7 |
+| The same with six terms for the number of peers | 10 / 0.11 | 3 / 0.02 | 1 / 0.09 | 6 / 0.05 | 3 / 0.02 | 7 / -0.02 | 5 |
+| **Counts above the labels follow the share of rows at the highest label** | 9 / 0.12 | 3 / 0.02 | 2 / 0.21 | 7 / 0.05 | 6 / 0.01 | 3 / -0.01 | 7 |
+
+- **The share at the highest label** was 0.4 to 0.95 in most rooms that were really fuller, and mostly under 0.4 on days of drift. The share beyond the unadapted curve, on which the first rule
+  relied, reached 0.7 in both. The price is half of the gain with `low` labels on Wi-CaL. A clear signal keeps it: with labels of 0 to 2 in simulated rooms for 8, sharing gains about 1.8 with either rule.
+- **The blend's misfit** on the unlabelled rows lowers the threshold. It raised the share of the gain that generated fleets keep from 0.67 to 0.70. With 3 labels any blend fits better, and the term
+  raised the harm from 15% to 25% in the other room. It therefore fades with the label deficit.
+- **A free move that falls with the drift and the samples' autocorrelation.** Without any free move, `latent` kept 14% of its gain, and with this one about half. The size of a step between counts did not separate
+  the cases, because few labels overstate it.
+- The floor, its decay and the threshold's dependence on the deficit are gone.
+
+### The number of peers
+
+Wrong guess: that a class of one or two peers would do more harm. It does not, on these data. Every search left its terms near 0, and sites with a single peer were harmed less often than those with three. The calibration
+already measures the peers' error from the site's labels and from the blend's roughness, which includes the masking noise of a sole holder.
+
+The product still uses it, where it costs nothing. Algorithm version 5 counts a peer as at most 32 samples of `support`, which needs no new field. A class of one peer then has a weight of at most 0.89, and one of ten up to 0.99.
+Its risk for the [status](ok-status.md#the-fourth-rule) is also higher, and there the term does help. A cap of 16 changed the MAE of sites by under 0.04 and that of plain clients by under 0.02, but caused more
+near ties in the plain clients' calibration. The half weight of 4 was the last constant that I set: with 2, one of the 40 sites of `test_sharing_harms_few_sites_with_correlated_rows` was harmed.
+
 ## Still open
 
-- With peers in the same room and up to 10 labels, 63% of the gain remains, not 70%. On seed 0 it was 74%.
-- On the fresh seed 404, 5 of 48 scenarios harm over 5% of their sites. The fresh recorded seeds 3 and 4 have up to 22% with 3 labels,
-  and up to 12% from 10 on.
-- On `latent`, seed 401, the MAE is 3% to 8% above that of `a183d6f6`: 0.50 against 0.49 for `standard`, 0.59 against 0.55 for `few_samples`,
-  and 0.65 against 0.60 for `correlated`. All three miss `benchmarks.accuracy.regression`, which before missed the last. Its saved figures stay,
-  because new ones would hide that cost.
-- A day of strong drift puts rows beyond the site's curve, exactly as a fuller room does. One such site-day lost 3.8.
-  A floor under the required share of rows cost the `low` labels as much as it saved. `capacity` prevents it.
-- Every fit with a blend now needs two curves. The one without the blend is reused when only the blend changes.
-  On a busy machine, a round with 1,024 features took 1.1 to 1.6 s of CPU time with the site's own scoring, against 0.6 to 0.85 s at `a183d6f6`.
-  With up to 512 features it took at most 0.7 s.
+- The aim was 70% of the gain of 0.3.1 with up to 10 labels. On seed 4, 0.3.1 gains 0.25 with 3 labels and 0.11 with 10, and we gain 0.11 and 0.07: 50%. A site alone is now better by 0.09 and 0.06, so
+  less is left to gain. On generated fleets, the rule keeps about 60% of what the curve with the blend would gain.
+- `benchmarks.accuracy.regression` still fails on `latent`. Most of that gap exists without a blend: 0.512 against 0.490 for `standard`. Of eight constants, only the session effects
+  mattered, by 0.04 on `correlated`, and Wi-CaL needs those. Its saved figures stay, because new ones would hide the cost.
+- A room that stays at its highest label looks like a fuller one, so larger peers raise its count. `capacity` prevents it.
+- Every fit with a blend needs two curves. With 1,024 features, a round builds ten metrics. Their Cholesky factors take 26% of its CPU time, products with them 19%, and their scatter matrices 11%.
+  Each is an operation on the whole matrix, so only fewer metrics or float32 would help much. I tried neither.

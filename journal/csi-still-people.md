@@ -26,6 +26,16 @@ alone would miss a strong breather, whose change in 2 s is large; the product do
 In the held-out rooms the AUC is 0.82 within each, and 0.75 together, because the score's level depends on
 the room. At the threshold of 0.7, it flags 72% of the still rows and 42% of the empty ones.
 
+A later search in the tuning rooms found nothing above 0.86, so the held-out rooms were not run again:
+
+| Trial | AUC in the tuning rooms |
+|---|---|
+| The first, second and third eigenvalue of the drift, since a receiver's own drift should have one | 0.82, 0.79, 0.72 |
+| The drift without its linear trend | 0.80 |
+| The drift without whitening, and of the differences between subcarriers | 0.79, 0.61 |
+| The largest change in 2 s over the median, for short movements | 0.66 |
+| The score times the size of the drift | 0.86 |
+
 ## What the product does with it
 
 As a feature or a count, the score would turn 42% of the empty rows into a person, and delay counts by

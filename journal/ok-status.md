@@ -154,3 +154,44 @@ The search had also halved the risk of a fuller room where no peer has a far hig
 
 The limit is the room that is fuller than its labels. A room for 10 with labels up to 4 looks like a fully labelled room for 5 in every signal that I saved, at least on some days. Each
 rule that made most rows `ok` in the second had several percent wrong in the first. `capacity` declares the difference.
+
+## The fourth rule
+
+The third rule had up to 3.4% of wrong rows after the first drift terms were removed. Its constants had been searched for one model, on the widths of intervals, which are small integers.
+The fourth uses the deviation of the two curves' posteriors around the count, and each risk is a product of powers.
+
+I used the 8,880 sites of [the second trust rule](blend-trust.md#the-second-rule), a part of them also without their blend. CMA-ES maximized the mean root of each group's `ok` share. It penalized each group's wrong share
+plus one standard error over its sites, from 0.7% on.
+
+| Attempt | Mean `ok` share | Groups over 1% |
+|---|---|---|
+| The third rule | 0.288 | 9 |
+| Eight families, searched on seed 0 and scored on seed 1 | 0.30 to 0.42 | 10 to 16, with up to 9% |
+| Searched on both: the interval's width | 0.213 | 3 |
+| The posteriors' tails | 0.262 | 0 |
+| The number of samples and the drift | 0.299 | 2 |
+| **The posteriors' deviation, the calibration's deviation and the peers' support** | 0.312 | 1 |
+
+- One seed of 120 site-days is too little to fit a 1% limit. The second line had up to half as many `ok` rows again, and none of those rules held.
+- The worst sites were **crowds counted as 0**, for which no rule had had a risk. The count 0 now has one, which grows with the row's count before the adaptation. That finding also led to
+  [a fix of the curve](drift.md#the-second-attempt).
+- Seed 4 of the real benchmark then had 2.1% and 1.25% with peers in the other room. With 10 labels, posteriors were sharp and wrong, so their deviation now has a floor that grows with the label deficit. I also raised
+  the risk of a fuller room by a fifth, and halved that of an overcount. The tables in the docs are of seed 5, on which nothing was chosen.
+  It has 1.3% in two lines with 30 labels, so the limit still does not hold on every seed.
+- Halving the risk within the labels gave 28% instead of 24% `ok` rows with 100 labels, but 1.6% wrong rows with 10 answers.
+
+**The share of `ok` rows did not rise,** and with 100 labels it fell. What limits it is still the room that is fuller than its labels.
+
+### The interval of `ok` rows
+
+The union of two curves' 10% and 90% quantiles covers far more than 80% of discrete counts. An `ok` count above 0 now has a margin that was fitted to such rows.
+
+| Margin | Groups of 80 whose occupied `ok` rows are covered by 75% to 90% |
+|---|---|
+| The union | 39 |
+| The root of the posteriors' deviation | 51 |
+| **With the samples' autocorrelation** | 55 |
+| With the drift, the support and the autocorrelation | 56 |
+
+`latent` stays above 90%, while the fresh recorded seed has 68% to 74% in five lines, so one margin does not serve both. A count of 0 keeps the union, which covers people who keep still; a test showed that the margin does not. The empty room's
+rows are nearly all covered, so a scenario whose `ok` rows are mostly empty cannot reach 90% with honest intervals.
