@@ -98,7 +98,8 @@ delivery. Each row is **one run**, on its own virtual machine. One core has the 
 - **The cores are full.** Without a fault, a node's compute process took 10.9 s up to the 90th percentile, its front ends 4.3 s and its state process 2.0 s.
   That is 130 microseconds of the front ends for each blend, against 370 before.
 - **The priority has a price.** The front ends got 0.15 cores until the tiles ended, and spent them on blends. Almost no receipt was given for 13 to 17 s.
-  A niceness between 8 and 16 was not measured.
+  With half the added niceness, the receipts stopped too. Its p99 was 22.7, 16.5 and 15.3 s, against 16.9, 27.1 and 26.8 s. That decides nothing: each run had
+  its own machine, and those of the two fastest needed a fifth less CPU time for each site before the close.
 - **The tail after a fault needs handshakes.** Sites without a standby connection queue with those of the waiting uploads. After the reconnection, three cores
   made 1,100 to 1,500 handshakes a second, and six sites missed the 60 s.
 
