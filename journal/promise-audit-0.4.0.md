@@ -1,7 +1,8 @@
 # The audit of 0.4.0
 
 All runs were on one 32-core machine, which other tests shared. Each node had its own network namespace. The first sections
-describe runs on 18 cores, before the data path was rewritten. [The last one](#after-the-rewrite-of-the-data-path) repeats the audit.
+describe runs on 18 cores, before the data path was rewritten. The audit was repeated [after that rewrite](#after-the-rewrite-of-the-data-path),
+and again [after the work on its speed](#after-the-work-on-speed).
 
 ## Recorded loads
 
@@ -131,3 +132,92 @@ that the slow handshakes took effect:
 - More than 600 sites, 5 or 7 aggregators, slow links, clocks and restored copies.
 - Power failures: a kill keeps the page cache, so these runs cannot show a missing fsync.
 - Full or damaged disks, `Site` and the agent, backups, certificates, and adding or removing nodes.
+
+## After the work on speed
+
+Front ends now renew polls, answer the open round and start on demand. Payloads pass through shared memory, large batches use direct I/O,
+and a job keeps work from before the close. This audit extended the earlier load and checker to reach these paths, from outside the nodes.
+Each run used a frozen checkout, and rounds of 5 s unless the table says otherwise.
+
+### Promises and rules
+
+| Promise | The rule over the record |
+|---|---|
+| An acknowledged upload survives | Every receipt is in its round's manifest on every node, and its payload is read back. Both happen after a final kill of all nodes |
+| It is on a majority of disks | After each kill of all nodes, the checker parses the segment files itself, and counts the copies of every acknowledged payload |
+| It was flushed first | While `fdatasync` takes 1 s or fails in a majority's storage processes, new content gets no receipt sooner, or none |
+| Resending changes nothing | A key gets at most one 201 and one digest, in any encoding and class order. `round_closed` and `sequence_conflict` agree with the manifest |
+| Blends are deterministic | A site's blend of a round is the same from every node, in JSON and MessagePack. It equals `protoblend.aggregate` of the content that the clients sent, computed without a cluster. Compact blends are compared with a node's recomputation instead, in up to ten rounds of a run |
+| Versions never go backward | No blend, open round or highest sequence is older than one that any response had shown before the request began |
+| A blend has one whole round | Its `input_digest` is that of the manifest |
+| Blends take at most 60 s | Counted from the scheduled close, over the longest period with a healthy majority |
+| No round closes early | No response shows the next round more than 0.05 s before `closes_at` |
+| A revocation holds | After a revocation, rotation or deletion has returned, no request with the old token succeeds, and no held poll gets a later round. A wrong token never succeeds, also on a connection that has carried a valid one |
+| A withdrawal holds | No other site gets the class that only excluded sites hold. The manifest withdraws a revoked site, but not one rotated with `keep_uploads` |
+| A restore keeps closed rounds | Those that closed before the backup keep their manifests and blends. No lost round accepts an upload, no blend goes backward, and revocations since the backup hold |
+| Refusals are as documented | Every 429 and 503 has `Retry-After`, and no other status than the documented ones occurs |
+
+### Load and faults
+
+A fifth of the sites use the SDK. The others send JSON, MessagePack, gzip and deltas, and act as clones. Some disconnect while their upload is
+stored. One site in twenty sends up to 86 KB, all at the same instant. Up to 19 sites repeat short polls and watches on several nodes.
+Two of three rounds end quietly, so that nodes compute them early. In the later runs, up to 50 more tokens are revoked just as a poll expires.
+
+The storage, compute and front-end processes were killed once or repeatedly, paused, or run for a tenth of the time, on one node or on all.
+The earlier faults of nodes, etcd and links were kept. TUN devices added the delay between nodes. For a power failure, each bundle was on an
+ext4 image: the nodes were killed, and started again from a copy of the image, which lacks whatever the file system had only cached.
+
+### The checker can fail
+
+It caught 24 of 24 corrupted records. Two defects were also put into a copy of the source:
+
+| Defect | Result |
+|---|---|
+| No `fdatasync` of a segment | 69 receipts came before the delayed flush. After a power failure, 27 of 1,640 acknowledged payloads lacked a majority, and the cluster did not start |
+| A renewed poll ignores an operator's change | **Missed at first.** It needs a revocation between a poll's expiry and its renewal. With revocations aimed there, 6 requests with a revoked token succeeded |
+
+The first polls were also too short to be renewed, which needs a `wait` above 1 s. So the runs on `a3ed6c64` and `75fd3942` say little about renewals.
+
+### Results
+
+| Aggregators | Run | Commit | Sites | Requests | Fault episodes | Slowest blend | Load average |
+|---|---|---|---|---|---|---|---|
+| 1 | Random faults | `a3ed6c64` | 300 | 69,570 | 32 | 7.4 s | 76 to 98 |
+| 1 | Power failures and a full disk | `75fd3942` | 200 | 41,702 | 16 | 6.6 s | 35 to 93 |
+| 1 | Backup and restore | `5361948e` | 200 | 25,787 | 8 | 6.5 s | 52 to 103 |
+| 3 | 2 workers, random faults | `5361948e` | 300 | 122,310 | 33 | 12.5 s | 54 to 125 |
+| 3 | Power failures and full disks | `75fd3942` | 300 | 59,945 | 19 | 13.3 s | 35 to 93 |
+| 3 | A worker; one node slow, paused or cut off for 68 s; a retention of 5 rounds | `75fd3942` | 300 | 173,619 | 6 | 25.1 s | 33 to 95 |
+| 3 | A worker, backup and restore | `a3ed6c64` | 300 | 55,211 | 13 | 7.9 s | 83 to 107 |
+| 3 | 2 workers, 20 references, clients with a timeout of 2 s and no backoff | `75fd3942` | 500 | 147,890 | 28 | 28.6 s | 33 to 68 |
+| 3 | Rounds of 20 s, 1,500 sites reconnecting, the leader down for 70 s; 640 descriptors, so up to 16 front ends | `a3ed6c64` | 4,000 | 229,827 | 5 | 24.5 s | 67 to 114 |
+| 5 | A worker, a round trip of 40 ms, random faults | `a3ed6c64` | 300 | 100,452 | 28 | 12.8 s | 86 to 110 |
+| 5 | Upgrade from `a183d6f6` at 40 ms, with kills; half of the SDK sites on 0.3.1 | `75fd3942` | 300 | 76,931 | 23 | 22.4 s | 38 to 95 |
+| 7 | Random faults | `a3ed6c64` | 300 | 82,066 | 27 | 12.1 s | 86 to 114 |
+| 7 | A worker, 40 ms, random faults | `5361948e` | 250 | 115,386 | 19 | 8.5 s | 55 to 125 |
+
+All rules held for 200,695 acknowledged uploads, in 1,300,696 requests and 257 fault episodes. Of those requests, 336,714 used JSON, and
+212,584 were refused after one of 258 tokens had ended. 139,209 served blends equalled the computation without a cluster. Nodes used 456 early jobs.
+No segment had damage before its last record.
+
+Three runs failed at first. The first two are not in the table:
+
+| Failure | Cause |
+|---|---|
+| An upgrade of 3 nodes on `a3ed6c64`: three commits seemed to have no timely request | aiohttp had repeated requests by itself when front ends were killed, so the record lacked their first attempts. That retry is now off. No other rule failed |
+| The clients without backoff: **blends took up to 97 s**, and only 907 uploads were acknowledged | Five nodes and one load process shared three cores, at load averages of 38 to 95. The clients' timeouts of 2 s fired after 3 to 5 s, so that process was saturated. The table has the same seed with five cores for the nodes and five for the clients. How much of the collapse was the nodes' is not known |
+| 7 aggregators at 40 ms: seven rounds had a `closed_at` 0.2 to 0.9 s before `closes_at` | `closed_at` is a node's estimate of the cluster's time, and is early when heartbeats are delayed. No client saw a round close early. The rule now uses the clients' responses, with 0.05 s of tolerance instead of 0.2 s, and every run in the table was checked again |
+
+The nodes' logs showed one defect, in two runs: a request for blends that reached a job after its end raised `IndexError`. No rule failed, and it is fixed.
+
+Two delays broke no promise. With 7 aggregators at 40 ms, an emptied node needed 50 to 60 s to become ready. And SDK uploads took up to 42 s, or
+five times over 60 s during repeated power failures. The cause was not isolated; plain uploads then often took over 1 s of a round of 5 s.
+
+### Not checked after the work on speed
+
+- More than 4,000 sites, separate machines, and rounds of 10 minutes.
+- Torn or reordered writes: the image keeps every write that reached it, flushed or not.
+- The 60 s in most random runs, whose faults last under 11 s. Only the faults of 65 to 70 s and lasting overload can break that rule.
+- A defect in the kernel itself, which the computation without a cluster shares. The run with 20 references had no such comparison.
+- The rounds that were open when a cluster was killed for a restore, which have no manifest.
+- Clocks, damaged disks, `recover`, certificates, join tokens, load balancers, adding or removing nodes, `Site` and the agent.
