@@ -140,3 +140,33 @@ That rate of 575 uploads a second saturates these nodes in the first round, in w
 | A pause with plain clients | 0 | 10.1 | 10.2, 110.6 | Without a watch, a site leaves the paused node only when its poll times out |
 
 Times of a restart count from the nodes' start, and "never" is beyond the 120 s that a run waited.
+
+With ad9217ca and 40 ms between nodes on separate machines, a receipt took 0.55 s at the median instead of 0.1 to 0.2 s, and a pause gave a p50 of 15 s and a p99 of 82 s. The same commit had no
+control run without the delay, so the delay's own share is unknown. A run with three faults in a row failed twice in the benchmark itself, once on a port that an outgoing connection had taken.
+
+## A million sites
+
+Three aggregators and three workers ran on separate AMD EPYC virtual machines of 8 cores, and the driver on 48 more, with `--interval 400 --rounds 1 --upload-window 0.995`.
+Each column is **one run**. **Both targets were missed.** In both, every site got its receipts, no acknowledged upload was lost, and every check of an answer passed.
+
+| | One node paused (ad9217ca), with `--overlap-seconds 60` | Power loss of all, 4 s after the close (840644eb) |
+|---|---|---|
+| Counted from | The close | The first node's start, 7 s after the loss |
+| Limit | 1.5 s | 7.3 s |
+| Log read: half of the nodes, last | | 19.6 s, 31.2 s |
+| Loaded | 0.5 s, 4.4 s | 47.7 s, 55.0 s |
+| Prepared and planned | 6.2 s, 7.8 s | 51.2 s, 57.5 s |
+| Tiles | 29.9 s, 37.0 s | 78.3 s, 147.3 s |
+| Delivery: half of the sites, 90%, last | 27.8 s, 65.8 s, 152.7 s; p99 112 s | Fewer than 40% within the 189 s that the run waited |
+| Blends later than 60 s | 13% | 95% |
+| Receipts before the close: p50, p99 | 0.53 s, 0.81 s | 0.54 s, 0.83 s |
+| A node's cores up to the 90%: its processes, the tunnel and others, idle | 4.1, 2.1, 1.5 | 3.3, 2.1, 2.3 |
+| The driver's lag: p99 | 0.06 s | 11.9 s |
+| A node's peak memory | 16.6 GiB | 13.6 GiB |
+
+Here the machines waited. Each tunnel's thread was at 92% to 100% of a core, up to 118,000 attempts a second failed, and the nodes lost the commit log repeatedly, because their own
+calls queue behind the sites' packets. The last sites were those that needed a handshake: 0.84 for each of the last 10% during the pause, against 0.12 for any site.
+So these figures are upper bounds, and **whether a million sites recover on a physical network is still unknown**. But after the power loss, no node had a blend before second 47, so even
+a perfect network would probably not have met the 60 s.
+
+A power loss under 240,000 sites on six such nodes also lost no acknowledged upload. Its driver was saturated, so its times say nothing.
