@@ -77,7 +77,7 @@ def install_wrong_delta_base(is_active):
     send_reply = SiteCall.send_reply
 
     def send_wrong_base(self, reply):
-        if is_active() and isinstance(reply, ContentRequest) and reply.base_payload:
+        if isinstance(reply, ContentRequest) and reply.base_payload and is_active():
             reply = ContentRequest(reply.algorithm_version, reply.base_payload[1:])
         send_reply(self, reply)
 
