@@ -170,3 +170,40 @@ So these figures are upper bounds, and **whether a million sites recover on a ph
 a perfect network would probably not have met the 60 s.
 
 A power loss under 240,000 sites on six such nodes also lost no acknowledged upload. Its driver was saturated, so its times say nothing.
+
+## The last table: 6d588787
+
+400,000 sites on three nodes of 4 cores, on an idle 32-core AMD EPYC virtual machine whose memory had been touched once before. No profiler ran. Each column is **one run**, and
+[Performance](../docs/performance.md#large-fleets) has the commands. The first two are successive closes with the next round's uploads, so they are harder than the first table's.
+
+| Seconds: half, 90%, last | No fault | A node paused | Restart |
+|---|---|---|---|
+| **Last blend; limit** | **25.0; 2.0** | **66.0; 3.1** | **83.6; 11.6** |
+| Uploads | -150, -31, -0.8 | -150, -31, -1.1 | -95, -23, -5.3 |
+| Listening | | | 2.1, 2.1, 2.1 |
+| Close seen | 0.2, 0.3, 0.3 | 0.2, 0.3, 0.3 | 9.0, 9.5, 9.5 |
+| Load | 0.2, 0.3, 0.3 | -0.3, 0.2, 0.2 | 17.7, 20.4, 20.4 |
+| Prepare | 2.5, 2.6, 2.6 | 1.4, 1.8, 1.8 | 18.8, 21.8, 21.8 |
+| Plan | 3.4, 3.7, 3.7 | 3.7, 3.7, 3.7 | 19.3, 22.4, 22.4 |
+| Tiles | 20.0, 23.0, 23.0 | 29.1, 30.4, 30.4 | 32.5, 36.9, 36.9 |
+| A site's first handshake | | | 47.3, 65.6, 83.3 |
+| Delivery | 13.0, 19.6, 25.0 | 16.7, 32.9, 66.0 | 50.4, 66.5, 83.6 |
+| One upload of that round: p50, p99 | 0.53, 0.95 | 0.52, 18.6 | 0.43, 0.93 |
+| One handshake before a blend: p50, p99 | 0.23, 8.8 | 0.20, 8.0 | 2.5, 9.7 |
+| Cores up to the 90%: user, kernel, interrupts, idle, disk | 72, 15, 8, 1, 0% | 78, 13, 8, 1, 0% | 73, 15, 4, 8, 0% |
+| A node's core-seconds: front ends, compute, state, storage | 34, 32, 5, 3 | 62, 49, 12, 4 | 146, 53, 26, 14 |
+| The driver's lag: p99 | 0.02 | 0.002 | 1.9 |
+
+Against the second table, the p99 fell from 38.5 to 22.8 s, and from 73.2 to 36.1 s with a pause, but its rounds were shorter and a profiler ran. The restart fell from 103.6 to 83.6 s.
+
+**Why the last were last.** Without a fault, the last node owned 11% more sites than the first, and its tiles took 3.5 s longer. During the pause, the last 10% had 2.8 times as many failed attempts as the
+mean site, and 3.5 times as many handshakes; after second 40 about 1,300 sites were left, and after second 46 the nodes were half idle. After the restart, a blend followed its site's first handshake within a second at the 90%, and the last 17 s
+were mostly backoff, with 1.7 to 3.3 cores idle.
+
+## What stands in the way
+
+- **The nodes are busy, at 12 times the limit.** A site costs 270 microseconds in the compute process against 41, and 280 in the front ends against 20, which includes its watch and the next round's uploads.
+  Even without any front end, the tiles would need 8 s of 4 cores. So 10 s needs both a kernel at its speed on a quiet core, 130 microseconds, and front ends at half of their cost.
+- **Niceness gives the compute threads only 1.6 of 4 cores,** although they are runnable for twice as long as they run. The front ends take 1.7.
+- **A restart needs 240 core-seconds of each node up to the 90%,** which is the whole 60 s of 4 cores. At its best, the fleet connected 10,000 sites a second. In the first 25 s, no node had many blends, and 0.7 cores were idle.
+- A kill and a reconnection were not repeated at this size. With ad9217ca and 100,000 sites on three nodes of one core, their p99 was 29 s and 52 s, against 20 s without a fault, in one run each.
