@@ -87,6 +87,7 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 | [upload-path](upload-path.md) | The cost of an upload, and overload | |
 | [front-end-cost](front-end-cost.md) | A front end's CPU time and memory, and how many start | |
 | [restart-handshakes](restart-handshakes.md) | Spending no handshake twice after a restart | |
+| [release-comparison-0.4.0](release-comparison-0.4.0.md) | Each alternating run of 0.4.0 against 0.3.1 | |
 | [alternatives-compared](alternatives-compared.md) | Version 0.4.0 against its first commit, PostgreSQL and Flower | |
 | [state-in-arrays](state-in-arrays.md) | Sites and receipts in arrays | |
 | [storage-process](storage-process.md) | A process that stores and replicates uploads | In part, by [upload-path](upload-path.md) |
