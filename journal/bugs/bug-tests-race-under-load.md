@@ -10,3 +10,12 @@ No log of these failures was kept. So each cause below explains the symptom, but
 | `test_unsupported_nodes.py` | Unknown | It passed 8 runs on busy cores | None |
 
 The copy had a second fault. If the node had created its directory first, `cp` put the copy inside it, and the case tested an empty disk.
+
+## A uniformly slow disk at a load of 100
+
+`test_a_uniformly_slow_cluster_keeps_its_leader[3-disk-0.1]` failed once in the fault matrix of 1123d579, on 32 cores with a load of about 100.
+Some sites had no blend of round 6 or later within 70 s. Their history shows no late blend: a request took 2 to 3 s, so their uploads missed
+the rounds of 5 s, and their next receipts came in the run's last 15 s. The probable cause is strace, which stops all three nodes at each system call.
+
+The test was not changed. To look for a regression, it then ran twice beside that of b5916678, at a load of 20 to 40. It took 50 and 48 s,
+against 50 and 49 s. Another run, at a load of 40 to 90, passed in 98 s. The older commit has not run at a load of 100.
