@@ -213,9 +213,34 @@ The nodes' logs showed one defect, in two runs: a request for blends that reache
 Two delays broke no promise. With 7 aggregators at 40 ms, an emptied node needed 50 to 60 s to become ready. And SDK uploads took up to 42 s, or
 five times over 60 s during repeated power failures. The cause was not isolated; plain uploads then often took over 1 s of a round of 5 s.
 
+### After the last change of the source
+
+These runs used `d1c5031b`, four at a time. The first four ran beside the fault matrix.
+
+| Aggregators | Run | Sites | Requests | Fault episodes | Slowest blend | Load average |
+|---|---|---|---|---|---|---|
+| 3 | A worker, random faults | 300 | 75,158 | 22 | 5.6 s | 52 to 172 |
+| 3 | A worker; upgrade from `a183d6f6` with kills, one at the rise to level 5; half of the SDK sites on 0.3.1 | 300 | 58,420 | 18 | 9.1 s | 57 to 172 |
+| 3 | Rounds of 20 s, 1,500 sites reconnecting, the leader down for 65 s, up to 11 front ends | 4,000 | 132,160 | 4 | 22.7 s | 46 to 172 |
+| 5 | A worker, 40 ms, backup and restore | 300 | 49,697 | 9 | 5.2 s | 61 to 172 |
+| 1 | Random faults | 300 | 29,893 | 12 | 1.5 s | 42 to 47 |
+| 3 | Power failures and full disks | 300 | 60,802 | 9 | 7.4 s | 40 to 47 |
+| 3 | A worker, restarts; the thresholds of the preload, the single pass, the partial prefetch and the board's reservation lowered to apply to this fleet | 300 | 55,127 | 10 | 8.3 s | 40 to 47 |
+| 7 | Random faults | 250 | 52,704 | 10 | 12.6 s | 40 to 47 |
+
+All four promises held for 71,032 acknowledged uploads, in 513,961 requests and 94 fault episodes. 163 tokens ended, and 55,337 served
+blends equalled the computation without a cluster. No node logged a traceback. Three results need an explanation:
+
+- **The checker failed the upgrade, for one response.** A node that still ran 0.3.1 held a poll of a site that was then deleted, and answered 410 `blend_expired`
+  instead of 401. The site's uploads were all in their manifests. No upgraded node did so in any run.
+- **The 4,000 sites got few receipts in their first 60 s,** and 485 SDK uploads timed out. The load average was above 120, and the load processes were
+  starved too: their timeouts of 8 s fired after 17 s. So that minute says nothing about the nodes' speed.
+- After the power failures, the segment files of one round had ranges without intact records. Flushes had been made to fail on two nodes at about that time.
+  Every acknowledged payload was still on a majority of the disks.
+
 ### Not checked after the work on speed
 
-- More than 4,000 sites, separate machines, and rounds of 10 minutes.
+- More than 4,000 sites, separate machines, and rounds of 10 minutes. Nothing confirmed that each path with a lowered threshold ran.
 - Torn or reordered writes: the image keeps every write that reached it, flushed or not.
 - The 60 s in most random runs, whose faults last under 11 s. Only the faults of 65 to 70 s and lasting overload can break that rule.
 - A defect in the kernel itself, which the computation without a cluster shares. The run with 20 references had no such comparison.
