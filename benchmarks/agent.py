@@ -352,6 +352,30 @@ async def measure_traffic(local, admin, arguments):
             print(name, json.dumps(result), flush=True)
 
 
+async def measure_commands(local, admin, arguments):
+    """Time the commands on a site's state, after a full window of labels and a day of rows."""
+    for feature_count in arguments.feature_counts:
+        command = await build_command(local, admin)
+        labels = _random.integers(21, size=WINDOW_ROW_COUNT + 8640)
+        is_labelled = np.arange(len(labels)) < WINDOW_ROW_COUNT
+        lines = format_lines(labels, is_labelled, feature_count).splitlines(True)
+        start_time = int(time.time()) - 10 * len(lines)
+        text = "".join(f"{start_time + 10 * index},{line}" for index, line in enumerate(lines))
+        options = {"text": True, "capture_output": True, "check": True}
+        subprocess.run(command, input=f"time,{format_header(feature_count)}{text}", **options)
+        state_directory = command[command.index("--state") + 1]
+        for index in range(arguments.repeats):
+            path = local.directory / f"{feature_count}-{index}.backup"
+            for words in (
+                ["label-requests", "--count", "10", "--state", state_directory],
+                ["backup", path, "--state", state_directory],
+                ["restore", path, "--state", path.with_suffix(".state")],
+            ):
+                with record_time(f"site {words[0]}, {feature_count} features"):
+                    subprocess.run([*command[:4], *words], **options)
+        print_times()
+
+
 SECTIONS = {
     "speed": measure_speed,
     "million": measure_million,
@@ -360,6 +384,7 @@ SECTIONS = {
     "day": measure_day,
     "memory": measure_memory,
     "traffic": measure_traffic,
+    "commands": measure_commands,
 }
 
 

@@ -101,13 +101,18 @@ async def verify_blends(local, site_count):
         raise SystemExit("the nodes' blends are incomplete or differ")
 
 
-def measure_replay(local):
-    command = "rounds", "replay", "--strategy", "fedapa", "--cluster", local.directory
-    start_time = time.monotonic()
-    subprocess.run(
-        [sys.executable, "-m", "protoblend.cli", *command], check=True, stdout=subprocess.DEVNULL
-    )
-    print(f"`rounds replay --strategy fedapa` took {time.monotonic() - start_time:.1f} s")
+def measure_commands(local):
+    """Time the commands that read the fleet's uploads. enrollment.py times the others."""
+    for arguments in (
+        ["rounds", "replay", "--strategy", "fedapa"],
+        ["rounds", "replay", "--parameter", "peer_count=16"],
+        ["sites", "list", "--health"],
+        ["backup", "-", "--without-secrets"],
+    ):
+        command = [sys.executable, "-m", "protoblend.cli", *arguments, "--cluster", local.directory]
+        start_time = time.monotonic()
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        print(f"{' '.join(arguments)}: {time.monotonic() - start_time:.1f} s", flush=True)
 
 
 def measure_start(local, arguments):
@@ -130,8 +135,8 @@ def measure_start(local, arguments):
     if pending_names:
         raise SystemExit(f"{len(pending_names)} nodes did not finish within {arguments.timeout} s")
     uvloop.run(verify_blends(local, arguments.sites))
-    if arguments.replay:
-        measure_replay(local)
+    if arguments.commands:
+        measure_commands(local)
 
 
 def run_trial(local, arguments):
@@ -154,7 +159,7 @@ def main():
         "--logged", type=float, default=1, help="the fraction of the round after the checkpoint"
     )
     parser.add_argument("--empty-workers", action="store_true", help="delete their uploads first")
-    parser.add_argument("--replay", action="store_true", help="then time `rounds replay`")
+    parser.add_argument("--commands", action="store_true", help="then time admin commands")
     parser.add_argument("--timeout", type=float, default=600, help="seconds")
     parser.add_argument("--directory", type=Path, help="keep the files here, and reuse them")
     parser.add_argument(
@@ -166,7 +171,8 @@ def main():
         if not (directory / "copy").exists():
             create_files(directory, arguments)
         local = LocalCluster(directory / "cluster")
-        if not (arguments.empty_workers or any(local.directory.glob("worker*/**/*.uploads"))):
+        has_uploads = any(local.directory.glob("worker*/**/*.uploads"))
+        if arguments.workers and not (arguments.empty_workers or has_uploads):
             print("A first start, in which the workers fetch their uploads:")
             run_trial(local, arguments)
         run_trial(local, arguments)

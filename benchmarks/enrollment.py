@@ -6,6 +6,7 @@ python benchmarks/enrollment.py --sites 1000000
 import argparse
 import asyncio
 import contextlib
+import json
 import subprocess
 import sys
 import tempfile
@@ -52,6 +53,9 @@ async def measure_commands(local: LocalCluster, site_count: int) -> None:
     path.write_text("site_id,room_type,hardware\n" + "".join(rows))
     async with AdminClient(cluster) as admin:
         token = (await admin.change_sites(["probe"]))["probe"]
+    program, options = [sys.executable, "-m", "protoblend.cli"], ["--cluster", local.directory]
+    command = [*program, "sites", "join-token", "create", "--uses", "1", "--json", *options]
+    join_token_id = json.loads(subprocess.check_output(command))["token_id"]
     print("command | seconds | output lines | probe p99 ms | probe maximum ms | node MiB")
     for arguments in (
         ["sites", "enroll", "--file", str(path)],
@@ -65,11 +69,12 @@ async def measure_commands(local: LocalCluster, site_count: int) -> None:
         ["sites", "configure", "--file", str(path), "--mode", "sharing"],
         ["sites", "join-token", "create", "--uses", "10"],
         ["sites", "join-token", "list"],
+        ["sites", "join-token", "revoke", join_token_id],
         ["spaces", "list"],
         ["sites", "revoke", "site-1"],
         ["secrets", "rotate", "sites"],
     ):
-        command = [sys.executable, "-m", "protoblend.cli", *arguments, "--cluster", local.directory]
+        command = [*program, *arguments, *options]
         start_time = time.monotonic()
         async with probe_latency(cluster, token) as latencies:
             output = await asyncio.to_thread(subprocess.check_output, command)

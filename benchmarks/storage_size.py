@@ -3,9 +3,7 @@
     python -m benchmarks.storage_size
 
 Three nodes run in this process, with the real ingest, replication, checkpoints and retention. The
-run passes the default retention, and its last 144 rounds give the bytes for each upload. Feature
-level 2, which stores every upload, is the baseline. Its rounds are all alike, so a short run of it
-is scaled to the retention.
+run passes the default retention, and its last 144 rounds give the bytes for each upload.
 """
 
 import argparse
@@ -19,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from protoblend.control.archive import checkpointer
-from protoblend.protocol.rounds import RoundSettings
+from protoblend.control.state.commands import FEATURE_LEVEL
 from protoblend.runtime.tasks import iterate_batches
 from protoblend.serving.ipc.payload_buffer import SLOT_COUNT
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
@@ -27,6 +25,7 @@ from tests.support.scripted import ScriptedCluster
 from tests.support.scripted_ingest import ScriptedIngest, create_content, enroll_sites
 
 ABSENT_FRACTION = 0.03
+MEASURED_ROUND_COUNT = 144
 
 
 class Fleet:
@@ -56,22 +55,21 @@ def count_requests(cluster, counts):
 
     async def call_counted(address, method, request, *arguments):
         if address.name == "b" and method == "store-records":
-            kind = msgspec.msgpack.decode(request)["key"][0]
-            counts[kind.removesuffix("-copy")] += len(request)
+            counts[request.key.kind.removesuffix("-copy")] += len(msgspec.msgpack.encode(request))
         return await call(address, method, request, *arguments)
 
     cluster.call = call_counted
 
 
-async def measure_level(directory, feature_level, fleet, round_count, measured_count):
+async def measure_sizes(directory, fleet, round_count):
     """Return the received bytes for each upload, and the bytes on the disk, both by kind."""
     generator, received = random.Random(0), collections.Counter()
-    async with ScriptedCluster(directory, feature_level=feature_level) as cluster:
+    async with ScriptedCluster(directory, feature_level=FEATURE_LEVEL) as cluster:
         await enroll_sites(cluster, fleet.site_ids)
         ingest, site_count = ScriptedIngest(cluster.nodes["a"]), len(fleet.site_ids)
         present_count = round(site_count * (1 - ABSENT_FRACTION))
         for revision in range(round_count):
-            if revision == round_count - measured_count:
+            if revision == round_count - MEASURED_ROUND_COUNT:
                 first_entry = len(cluster.log.entries)
                 count_requests(cluster, received)
             indexes = generator.sample(range(site_count), present_count)
@@ -82,7 +80,8 @@ async def measure_level(directory, feature_level, fleet, round_count, measured_c
                         ingest.put_upload(fleet.site_ids[index], fleet.get_content(index, revision))
                         for index in group
                     ]
-                    assert all(reply.is_new for reply in await asyncio.gather(*replies))
+                    for reply in await asyncio.gather(*replies):
+                        assert getattr(reply, "is_new", False), reply
                 await finish_half()
         received = received | collections.Counter(
             log=sum(map(len, cluster.log.entries[first_entry:]))
@@ -91,7 +90,8 @@ async def measure_level(directory, feature_level, fleet, round_count, measured_c
     disk = collections.Counter()
     for path in (directory / "b").iterdir():
         disk[path.suffix[1:].partition("-")[0]] += path.stat().st_blocks * 512
-    return {kind: size / measured_count / present_count for kind, size in received.items()}, disk
+    upload_count = MEASURED_ROUND_COUNT * present_count
+    return {kind: size / upload_count for kind, size in received.items()}, disk
 
 
 def print_sizes(title, sizes, unit_bytes):
@@ -105,23 +105,13 @@ def main():
     )
     parser.add_argument("--sites", type=int, default=4000)
     parser.add_argument("--rounds", type=int, default=1060)
-    arguments, settings = parser.parse_args(), RoundSettings()
+    arguments = parser.parse_args()
     checkpointer._SEAL_DELAY_SECONDS_PER_SITE = checkpointer._CHECKPOINT_PAUSE_SECONDS_PER_ROW = 0
-    totals = []
-    for level, round_count, measured_count in (2, 12, 10), (3, arguments.rounds, 144):
-        with tempfile.TemporaryDirectory() as directory:
-            run = Path(directory), level, Fleet(arguments.sites), round_count, measured_count
-            received, disk = asyncio.run(measure_level(*run))
-        if level == 2:
-            disk["uploads"] *= min(settings.upload_retention_rounds, arguments.rounds) / round_count
-            disk["manifest"] *= (
-                min(settings.receipt_retention_rounds, arguments.rounds) / round_count
-            )
-        print_sizes(f"level {level}, received bytes for each upload", received, 1)
-        print_sizes(f"level {level}, MB on the disk", disk, 1e6)
-        totals.append((sum(received.values()), sum(disk.values())))
-    ratios = [old / new for old, new in zip(*totals, strict=True)]
-    print("{:.1f} times fewer received bytes, {:.1f} times less disk".format(*ratios))
+    with tempfile.TemporaryDirectory() as directory:
+        fleet = Fleet(arguments.sites)
+        received, disk = asyncio.run(measure_sizes(Path(directory), fleet, arguments.rounds))
+    print_sizes("received bytes for each upload", received, 1)
+    print_sizes("MB on the disk", disk, 1e6)
 
 
 if __name__ == "__main__":

@@ -3,19 +3,22 @@
 Each figure is the root mean square error in standard deviations. The class's mean has the error 1,
 and the mean of a sample's block 0.82. The observer knows which samples each upload has, the
 encoder and the correlations. It weighs uploads equally or by age, whichever is better.
-`nan` marks a replay that the site does not publish. That table also runs on version 0.3.1.
+`nan` marks a replay that the site does not publish.
 """
 
 import argparse
 import itertools
+import os
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend import SiteModel, create_encoder
 from protoblend.site.encoder import FeatureEncoder
+from protoblend.site.samples.prototypes import compute_prototypes
 
 Floats = NDArray[np.float64]
 # Of each upload: how often it has each row, and the sum of its samples.
@@ -72,6 +75,8 @@ class History(NamedTuple):
     is_in_runs: bool = False
     # How often a block has its first row.
     held_count: int = 1
+    # Whether the environment gives a new state the secret of the deleted one.
+    keeps_secret: bool = False
 
 
 HISTORIES = {
@@ -80,24 +85,35 @@ HISTORIES = {
     "35 deletions, 7 rows": History("deletion", row_count=7),
     "100 deletions, rerounded": History("deletion", repeat_count=25, jitter=1e-3),
     "100 deletions, changed by 3%": History("deletion", repeat_count=25, jitter=0.03),
+    "100 deletions, secret kept": History("deletion", repeat_count=25, keeps_secret=True),
+    "35 resets, 7 rows, rerounded": History("reset", row_count=7, jitter=1e-3),
+    "100 resets, changed by 3%": History("reset", repeat_count=25, jitter=0.03),
     "100 resets, rerounded": History("reset", repeat_count=25, jitter=1e-3),
     "100 replays": History("replay", repeat_count=25),
     "100 replays in runs": History("replay", repeat_count=25, is_in_runs=True),
+    "680 replays in runs": History("replay", repeat_count=170, is_in_runs=True),
     "100 replays, held row": History("replay", repeat_count=25, held_count=2),
     "100 replays, rerounded": History("replay", repeat_count=25, jitter=1e-3),
 }
 
 
+def create_model(encoder: FeatureEncoder, secret: object) -> SiteModel:
+    with mock.patch.dict(os.environ, PROTOBLEND_MASK_SECRET=str(secret)):
+        return SiteModel(encoder)
+
+
 def observe_uploads(
     history: History, rows: Floats, encoder: FeatureEncoder, seed: int
 ) -> Observations:
-    random, model, counts = np.random.default_rng(seed), SiteModel(encoder), np.zeros(len(rows))
+    random, model = np.random.default_rng(seed), create_model(encoder, seed)
+    counts = np.zeros(len(rows))
     blocks = history.repeat_count * [*itertools.combinations(range(len(rows)), 3)]
     for step, block in enumerate(sorted(blocks) if history.is_in_runs else blocks):
-        if history.event != "replay":
-            is_reset = history.event == "reset"
-            model = model.create_successor(encoder) if is_reset else SiteModel(encoder)
-            counts[:] = 0
+        if history.event == "reset":
+            model = model.create_successor(encoder)
+        elif history.event == "deletion":
+            model = create_model(encoder, seed if history.keeps_secret else (seed, step))
+        counts *= history.event == "replay"
         indices = np.repeat(block, [history.held_count, 1, 1])
         features = rows[indices]
         features += random.normal(0, history.jitter * rows.std(), features.shape)
@@ -144,19 +160,50 @@ def measure_error(history: History, signal_name: str, seeds: Sequence[int]) -> f
     return float(np.sqrt(np.mean(errors, axis=0).min()))
 
 
-def measure_identification(values: Sequence[float], encoder: FeatureEncoder) -> tuple[float, float]:
-    """Return how often the upload of a block of rows of `values` identifies it, and its mean does.
+def measure_identification(
+    rows: Floats, encoder: FeatureEncoder, secret_count: int = 60, trial_count: int = 4
+) -> tuple[float, float]:
+    """Return how often the upload of a block of `rows` identifies it, and its exact mean does.
 
-    The observer tries every block. Each has one upload, so further deletions do not help.
+    The observer masks every block with `secret_count` secrets of its own. It takes the nearest
+    of those uploads, or the likeliest block under a normal distribution, whichever is better.
     """
-    rows = itertools.product(values, repeat=encoder.feature_count)
-    blocks, prototypes = np.array([*itertools.combinations(rows, 3)], np.float64), set()
-    for block in blocks:
-        model = SiteModel(encoder)
-        model.add_samples(block, [1] * 3)
-        prototypes.add(model.build_upload().prototypes)
-    sums = np.unique((blocks.sum(axis=1) / np.ptp(values)).round(4), axis=0)
-    return len(prototypes) / len(blocks), len(sums) / len(blocks)
+    blocks = np.array([*itertools.combinations(rows, 3)], np.float64)
+    uploads = np.zeros((secret_count + trial_count, len(blocks), encoder.dimension))
+    for secret, index in np.ndindex(uploads.shape[:2]):
+        model = create_model(encoder, secret)
+        model.add_samples(blocks[index], [1] * 3)
+        uploads[secret, index] = compute_prototypes(model.sample_store, encoder).means[0]
+    uploads /= uploads.std(axis=(0, 1))
+    known, observed = uploads[:secret_count], np.concatenate(uploads[secret_count:])
+    costs = []
+    for own in known.swapaxes(0, 1):
+        covariance = np.atleast_2d(np.cov(own.T))
+        covariance = 0.7 * covariance + np.diag(0.3 * covariance.diagonal() + 1e-6)
+        offsets = observed - own.mean(axis=0)
+        squares = (offsets @ np.linalg.inv(covariance) * offsets).sum(axis=1)
+        distances = np.square(observed[:, None] - own).sum(axis=2).min(axis=1)
+        costs.append([distances, squares + np.linalg.slogdet(covariance)[1]])
+    is_correct = np.argmin(costs, axis=0) == np.tile(np.arange(len(blocks)), trial_count)
+    sums = np.unique((blocks.sum(axis=1) / np.ptp(rows)).round(4), axis=0)
+    return float(is_correct.mean(axis=1).max()), len(sums) / len(blocks)
+
+
+def list_rows(values: Sequence[float], feature_count: int) -> Floats:
+    return np.array([*itertools.product(values, repeat=feature_count)], np.float64)
+
+
+_PAIRS, _VALUES = list_rows([1, 2, 3], 2), list_rows(range(1, 17), 1)
+GUESSABLE_ROWS = {
+    "4 features of 2 values": list_rows([1, 2], 4),
+    "2 features of 3 values": _PAIRS,
+    "the same, times 0.371": 0.371 * _PAIRS,
+    "the same, with their sum and difference": _PAIRS @ [[1, 0, 1, 1], [0, 1, 1, -1]],
+    "the same, in 16 random combinations": _PAIRS @ np.random.default_rng(0).normal(size=(2, 16)),
+    "16 values": _VALUES,
+    "16 values in 8 proportional columns": _VALUES * np.arange(1, 9),
+    "16 values in 32 proportional columns": _VALUES * np.arange(1, 33),
+}
 
 
 def main() -> None:
@@ -166,12 +213,9 @@ def main() -> None:
     parser.add_argument("--guess", action="store_true", help="try every block of few values")
     options = parser.parse_args()
     if options.guess:
-        for value_count, feature_count in (2, 4), (3, 2), (3, 3), (4, 2), (6, 2), (16, 1):
-            for step in 1, 0.371, 1 / 255:
-                values = step * np.arange(1, 1 + value_count)
-                rates = measure_identification(values, create_encoder(feature_count))
-                print(f"{feature_count} of {value_count} values, step {step:.3g}: ", end="")
-                print("{:.1%}, exact {:.1%}".format(*rates))
+        for name, rows in GUESSABLE_ROWS.items():
+            rate, exact_rate = measure_identification(rows, create_encoder(rows.shape[1]))
+            print(f"{name}: {rate:.1%}, exact mean {exact_rate:.1%}", flush=True)
         return
     seeds = range(options.seeds)
     print(f"| | {' | '.join(SIGNALS)} |\n{'|---' * (len(SIGNALS) + 1)}|")

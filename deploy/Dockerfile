@@ -14,6 +14,7 @@ RUN apt-get update \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --uid 10001 protoblend
 COPY --from=build /opt/protoblend /opt/protoblend
+# A new container compiles the kernel again, unless NUMBA_CACHE_DIR names a volume.
 ENV PATH=/opt/protoblend/bin:$PATH NUMBA_CACHE_DIR=/tmp/numba
 USER protoblend
 # Mount the node's bundle, writable by the container's user, at /node.

@@ -130,7 +130,7 @@ groups:
         for: 1h
         labels: {severity: info}
         annotations:
-          summary: "{{ $value }} sites report a duplicate site ID, a moved device or a stuck sensor"
+          summary: "{{ $value }} sites report a duplicate site ID, a moved device, or a stuck or silent sensor"
       - alert: ProtoblendReportBehind
         expr: max by (job) (protoblend_open_round) - max by (job) (protoblend_summarized_round) > 3
         for: 30m

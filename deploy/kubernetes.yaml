@@ -55,7 +55,7 @@ spec:
         runAsNonRoot: true
         runAsUser: 10001
         fsGroup: 10001
-        # A change of every file's owner could look like a copy of the disk.
+        # On a file system without birth times, a node takes a recursive chown for a copied disk.
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
       affinity:
@@ -78,12 +78,14 @@ spec:
         - name: node
           image: protoblend
           args: [node, run, /volume/node]
+          # Without it, each new container compiles the kernel before it computes a blend.
+          env: [{name: NUMBA_CACHE_DIR, value: /volume/kernels}]
           securityContext: *restrictions
           volumeMounts: *mounts
           ports:
             - {name: api, containerPort: 7443}
             - {name: probes, containerPort: 7447}
-          # For another fleet than 4,000 sites, see docs/performance.md, "Sizing".
+          # Sized for 4,000 sites. For other fleets, see docs/performance.md, "Sizing".
           resources:
             requests: {cpu: "2", memory: 4Gi}
           startupProbe:

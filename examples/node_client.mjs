@@ -2,9 +2,11 @@
 //
 //   node examples/node_client.mjs UPLOAD.json SITE_ID CA.pem URL [URL ...]
 //
-// The token is in $PROTOBLEND_TOKEN. docs/api.md explains each rule. Firmware should
-// also save its pending upload, its last blend and `cutoffTimes`, which this example does not.
-// It sends one request at a time, so it leaves a paused node only after a timeout. Rule 12 is faster.
+// The token is in $PROTOBLEND_TOKEN. docs/api.md, "Writing a client", explains each rule.
+// Unlike this example, firmware should also:
+// - save its pending upload, its last blend and `cutoffTimes` (rules 4, 8 and 13);
+// - ask a second node while the first is silent, instead of waiting for a timeout (rule 12);
+// - accept a certificate that has not started yet, and refuse withdrawn keys (rule 13).
 
 import { createHash } from "node:crypto";
 import { once } from "node:events";

@@ -14,7 +14,11 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 | [label-requests](label-requests.md) | Which periods a site asks about | |
 | [drift](drift.md) | Drift between days | |
 | [model-ablation](model-ablation.md) | Which rules of the site model pay | |
-| [deterministic-masking](deterministic-masking.md) | A mask that is a function of the rows | |
+| [counting-targets](counting-targets.md) | Each counting target of 0.4.0, and its figure | |
+| [narrow-labels](narrow-labels.md) | Sites whose labels span few counts | |
+| [round-cpu-time](round-cpu-time.md) | The CPU time of a site's round | |
+| [keyed-masking](keyed-masking.md) | A mask with a secret | |
+| [deterministic-masking](deterministic-masking.md) | A mask that is a function of the rows | In part, by [keyed-masking](keyed-masking.md) |
 | [upload-masking](upload-masking.md) | Noise that needs no sample identity | By [deterministic-masking](deterministic-masking.md) |
 | [blend-trust](blend-trust.md) | How far a site trusts its blend | |
 | [ok-status](ok-status.md) | When a count is `ok` | |
@@ -88,6 +92,8 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 | [front-end-cost](front-end-cost.md) | A front end's CPU time and memory, and how many start | |
 | [restart-handshakes](restart-handshakes.md) | Spending no handshake twice after a restart | |
 | [release-comparison-0.4.0](release-comparison-0.4.0.md) | Each alternating run of 0.4.0 against 0.3.1 | |
+| [figures-of-0.3](figures-of-0.3.md) | Measurements of 0.3.0 and 0.3.1 | |
+| [batch-spacing](batch-spacing.md) | How long a batch of uploads waits for the next | |
 | [alternatives-compared](alternatives-compared.md) | Version 0.4.0 against its first commit, PostgreSQL and Flower | |
 | [state-in-arrays](state-in-arrays.md) | Sites and receipts in arrays | |
 | [storage-process](storage-process.md) | A process that stores and replicates uploads | In part, by [upload-path](upload-path.md) |

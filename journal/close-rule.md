@@ -95,3 +95,17 @@ live clocks was rejected, because the loss of a node would then move the cluster
 One close on real nodes came about 4 s late, after a backward step while nodes were starting. The simulation gives that
 delay if no node has set a timer in the round's first 4 s: a timer is capped at one duration from when it is set, and after
 the step no clock shows the round's age. A test asserts that bound.
+
+## `closed_at` was early by a heartbeat's delay
+
+An audit with 7 aggregators at 40 ms found a `closed_at` up to 0.9 s before `closes_at`, although no round closed early. A node took each remote clock
+as read when the heartbeat arrived. It was read at some time between the request and the answer, and the node now takes the value in that interval that is
+nearest to its own clock. Clocks that agree therefore give the exact time, and a wrong own clock shifts it by at most one round trip. The middle of the
+interval would still be wrong by half of a one-sided delay. The test is `test_late_heartbeats_make_no_close_time_early`.
+
+## A delayed heartbeat request closed a round early
+
+With one node's uplink cut for 1.4 s, that node closed a round 0.26 s before the other two timers expired. It dated their countdowns at the middle
+of the round trip, but a retransmitted request is read at its end. A countdown now counts from the arrival of its answer, so a close is never early,
+and is late by that answer's delay. The value nearest to the own timer was rejected: a node with both a fast clock and a slow uplink would still
+close early. The test is `test_delayed_heartbeat_requests_close_no_round_early`.

@@ -103,6 +103,33 @@ delivery. Each row is **one run**, on its own virtual machine. One core has the 
 - **The tail after a fault needs handshakes.** Sites without a standby connection queue with those of the waiting uploads. After the reconnection, three cores
   made 1,100 to 1,500 handshakes a second, and six sites missed the 60 s.
 
+## No priority bounds the wait for a receipt
+
+With 400,000 sites, the receipts of uploads that were due during a delivery had a p99 of 19 s. Two settings hold them back: the front ends' added
+niceness, and the 4 ms between handshakes during a delivery. An upload needs a handshake when a poll and a watch hold both connections of its site.
+
+```sh
+python -m benchmarks.fleet_load --cores-per-node 1 --sites 24000 --cohorts 3000 --interval 80 --rounds 1 \
+    --front-ends 6 --upload-window 0.995 --overlap-seconds 20 --sdk-sites 2 --blend-timeout 35
+```
+
+Each figure is **one run**, on a machine with a load of 50 to 90. The nodes were saturated before the close too, and up to 6% of the sites missed the round. No answer was wrong.
+
+| Added niceness | Delayed handshakes | The front ends' share of the core | End of the tiles, s | Blend p99, s | The next round's receipts: p99, s |
+|---|---|---|---|---|---|
+| **8** | **Yes** | 0.18, 0.19 | 10.7, 14.9 | 15.0, 16.5 | 12.8, 15.9 |
+| 8 | No | 0.14 | 7.6 | 8.2 | 8.2 |
+| 5 | No | 0.22 | 9.6 | 10.1 | 9.0 |
+| 0 | Yes | 0.32 | 18.8 | 19.6 | 15.8 |
+| 0 | No | 0.32, 0.35 | 18.5, 14.7 | 19.2, 15.5 | **3.0**, 14.4 |
+
+In one run of seven, the receipts did not wait for the tiles. It had neither setting, its tiles took the longest but one, and its repetition gained nothing.
+The second row suggested deleting the handshakes' delay alone. But with a node paused, that gave a blend p50 of 16.7 s against 6.9 s, in a run that was already
+slower before the close. So nothing was changed, and `computation_delays_receipts` is an expected failure. The cores are full, and only less work would serve both.
+
+A node that resumes after a pause computes its shards of the last round, although others may have delivered them. A heartbeat says only that its sender has finished
+its own shards, and not whose it took over. The resumed node also owns those sites again, so it needs their blends for any that return late.
+
 ## Not built
 
 | Option | Why not |

@@ -1,5 +1,7 @@
 # A mask that is a function of the rows
 
+[keyed-masking](keyed-masking.md) has added a secret to this design, and bounded its bias.
+
 ## Problem
 
 [The previous noise](upload-masking.md) had seeds: a row's hash, and a secret of the state. Two expected failures remained, and each
@@ -91,8 +93,6 @@ deviations. The effect on counts was not measured.
 | Find the step from the ratios of a feature's gaps | Not built. Two values show no step, so it would have been one more rule |
 
 ## Found by a review
-
-Each case has an expected failure.
 
 | Case | Before | Now | Exact mean |
 |---|---|---|---|

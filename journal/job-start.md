@@ -81,3 +81,9 @@ The table has the sums of three members' own counters over 15 s, with uploads to
 A second run without workers reached only 85 uploads a second, and is left out. The bytes grow with the writers, because each append reads the others' entries.
 The calls do not, because the spacing of batches grows with the nodes. At 400,000 sites etcd has 3% of the nodes' CPU time. A relay would move those
 reads to the aggregators' state processes, which are nearer to their limit, and add a hop to each receipt. **It was not built.** More than three workers were not measured.
+
+## Faults during the first load
+
+The preload and the single pass start only in large fleets. `tests/faults/test_large_rounds.py` lowers their limits to 40 sites, stalls the replay, and then kills or pauses
+a node during either step, while another has damaged or missing uploads. All 16 cases passed once. With a defect that used preloaded uploads without comparing their digests,
+both quick cases failed.

@@ -59,6 +59,10 @@ We first judged the case impossible. A review refuted that for two reasons:
   rounds since the epoch bound its age from below. Using that needs the epoch's round in the log, and was not built.
 - Until day 825, ending the period early needs no clock. That only postpones the choice, but would pass the test's renewal on day 365.
 
+**Capping the period at 825 days was rejected.** The first certificates expire 737 days after the epoch. A renewal 30 days before that would get
+118 days, and the next one 30. So the cap would shorten every operator's certificates, and still fail Apple's clients at the second renewal. The test now renews on day
+700 and requires a year. A rotation and `nodes add` issue equally long certificates once the epoch is 95 days old, so they print the warning too.
+
 ## What no rule can fix
 
 - **Certificates of 0.3.1 without a record.** The first rotation after the upgrade must follow them by a clock. It uses the

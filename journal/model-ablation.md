@@ -47,3 +47,29 @@ The empty rows of sites without labels worsened by 0.04 to 0.09.
 
 The rules for a change of gain are about 100 lines, and those for the empty room about 150. Both infer something that a sensor or an operator could declare: features
 that do not depend on the gain, and an answer about the empty room. Once deployed sites have both, those rules and their tests can go.
+
+## A second pass
+
+The rules that came with [the drift model](drift.md#the-second-attempt) and [the second trust rule](blend-trust.md#the-second-rule) were switched off on a new seed, with 820 sites. Cells are for the test days 0 and 1 with `motion`
+and `latent`, and then for day 2 with `multipath`. **No rule could go, and no constant moved.**
+
+| Change | Recorded MAE | Generated MAE | Harmed % |
+|---|---|---|---|
+| None | 1.476, 1.614 | 1.256, 0.994 | 2.9, 3.2 |
+| Without the fleet's deviations | 1.491, 1.595 | 1.277, 0.970 | 2.9, 3.2 |
+| Without the loading for white noise | 1.466, 1.628 | 1.266, 1.043 | 2.5, 3.6 |
+| Without the error across the curve | 1.541, 1.690 | 1.285, 0.982 | 2.5, 2.7 |
+| Without the slow noise of a block | 1.489, 1.591 | 1.256, 0.994 | 2.9, 3.2 |
+| Without the blend's misfit | 1.474, 1.604 | 1.256, 0.993 | 3.9, 3.2 |
+| Without the threshold's growth above 5 people | 1.477, 1.613 | 1.245, 0.987 | 3.7, 3.6 |
+| Without the autocorrelation in the free move | 1.475, 1.613 | 1.251, 0.992 | 4.4, 5.0 |
+| Without the matched rows' weight, which a test of unseen counts needs | 1.476, 1.614 | 1.256, 0.994 | 2.7, 3.2 |
+| Without the weight of rows beyond the curve | 1.481, 1.634 | 1.259, 0.995 | 2.9, 3.2 |
+| Without the allowance for a chance misfit | 1.477, 1.618 | 1.250, 0.993 | 3.7, 4.1 |
+| A threshold of 0.7, not 1.1 | 1.467, 1.598 | 1.242, 0.984 | 4.6, 5.0 |
+| Twice the free move | 1.475, 1.608 | 1.252, 0.988 | 3.5, 5.0 |
+| Half the weight above the labels at a share of 0.75, not 1 | 1.467, 1.618 | 1.246, 0.992 | 3.1, 3.6 |
+| Half the weight at a support of 2, not 4 | 1.474, 1.614 | 1.263, 0.985 | 3.7, 3.6 |
+
+On all 2,460 sites, the fleet's deviations gained 0.18 on recorded sites without labels and 0.37 on `motion` with `deployment`, and lost 0.32 on `latent` with it.
+The run without residuals ended the pass: it divided by a scatter of no rows, which the fit now checks. Five later variants did not run.

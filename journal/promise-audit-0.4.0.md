@@ -2,7 +2,7 @@
 
 All runs were on one 32-core machine, which other tests shared. Each node had its own network namespace. The first sections
 describe runs on 18 cores, before the data path was rewritten. The audit was repeated [after that rewrite](#after-the-rewrite-of-the-data-path),
-and again [after the work on its speed](#after-the-work-on-speed).
+again [after the work on its speed](#after-the-work-on-speed), and last [on the release](#the-release).
 
 ## Recorded loads
 
@@ -213,7 +213,7 @@ The nodes' logs showed one defect, in two runs: a request for blends that reache
 Two delays broke no promise. With 7 aggregators at 40 ms, an emptied node needed 50 to 60 s to become ready. And SDK uploads took up to 42 s, or
 five times over 60 s during repeated power failures. The cause was not isolated; plain uploads then often took over 1 s of a round of 5 s.
 
-### After the last change of the source
+### The repeat on `d1c5031b`
 
 These runs used `d1c5031b`, four at a time. The first four ran beside the fault matrix.
 
@@ -246,3 +246,119 @@ blends equalled the computation without a cluster. No node logged a traceback. T
 - A defect in the kernel itself, which the computation without a cluster shares. The run with 20 references had no such comparison.
 - The rounds that were open when a cluster was killed for a restore, which have no manifest.
 - Clocks, damaged disks, `recover`, certificates, join tokens, load balancers, adding or removing nodes, `Site` and the agent.
+
+## The release
+
+This audit began with a review of the earlier load and checker, and then aimed at what they had left out.
+
+### Gaps in the earlier check
+
+| Gap | Change |
+|---|---|
+| Faults came one at a time | Two to four nodes each get two faults at once. Often the first empties or damages one disk, and the second hits its recovery |
+| A power failure kept or dropped each file's cached writes whole | Flushes are delayed before the kill. A random subset or prefix of the cached 512-byte sectors is then written into the durable image |
+| No damaged tails | All nodes get the start of one more segment record and commit-record frame. One node loses acknowledged bytes of its commit record, segments, manifests or checkpoints |
+| The preload and the single-pass read ran only with lowered thresholds, and without evidence | 34,000 sites share 400 connections. A log line and a traced call show that each path ran |
+| No settings, joins, operators or agents | See the rules below |
+| A run passed without evidence for a rule, and the computation without a cluster skipped rounds with a request in flight | Seven counts have a minimum, and no round is skipped. A traceback in a node's log fails the run |
+| Killing every compute or storage process stopped the clock of the 60 s | Such nodes now count as reachable, and so do slow ones |
+| Uploads and the SDK sites ignored the seed, and traffic was even | Both follow the seed. Three sites send up to 30 more requests a second, and one exceeds the 64 uploads of a round |
+
+| Promise | The new rule over the record |
+|---|---|
+| Site settings | One writer counts a site's capacity up. No read is below an earlier acknowledgement or read, and the last value survives a kill of all nodes |
+| `change_id` | Some attempts are abandoned after 5 or 20 ms, and race with the next. The audit log has each change of site settings exactly once |
+| Cluster settings | A change is in every round that opens after it, and in none that was open before |
+| Joins | Two devices race for each site id, and more devices than uses for a token. One device gets the site, a repeat gets the same token, and the uses equal the joined devices. A revoked token admits nobody, and a revoked or deleted site does not join again |
+| Operators | A removed operator's token works on no node, and a viewer cannot revoke a site |
+| Agents | `site run` joins, reads a pipe, and is killed at random. Its blends never go backward across kills, and keep arriving. Its last process counts every row, exits with 0 and has confirmed its settings |
+| Verification | `rounds verify` succeeds for a random round |
+
+The checker caught 47 of 47 corrupted records, and passes the same history without the corruption. Two defects were also put into a copy of the source. A join
+token that admits one device too many broke its rule. Without the commit record's `fdatasync`, the cluster did not start after one torn power failure.
+
+### Findings
+
+19 loads before the last changes of the source had 1,274,274 requests and 551 faults. None broke P1 to P4. They and the final loads found two defects:
+
+| Defect | Evidence | State |
+|---|---|---|
+| **One node with a bad uplink closed a round early** | One round in a load with 139 faults closed 0.26 s early, just after a cut of 1.4 s had ended. Nine such cuts, aimed at the closes, then closed eight rounds up to 0.82 s early | [Fixed](close-rule.md#a-delayed-heartbeat-request-closed-a-round-early) in `4a08aaaf`. With the same seed, none closed early |
+| **A restore forgets `change_id`** | A change of site settings committed as the nodes were killed, and its reply was lost. The restore kept it, and the client's retry applied it again: two audit entries, with the same value | Found on `ea6c8d92`, and again in the repeat below |
+
+Five more of those 19 loads failed because of the check itself, and two others were aborted by errors in the fault injection. The changes were all made before the final loads:
+
+| Failure | Change |
+|---|---|
+| A repeated removal of an operator got 404, in two loads | It counts as the removal, if an earlier attempt had no answer |
+| An agent logged 410 `blend_expired` after a restore, as documented | Allowed for 60 s after a restore |
+| At 34,000 sites, 10,216 blends had no recomputation, because only 5,000 were requested. None differed. A load process also slept past the end | All served sites are requested |
+| A node of 0.3.1 was added after the removal of the last one had raised the feature level. It stayed unready, and answered 404 on a new route | None: that order is not supported. The two removals before it succeeded, beside real nodes of 0.3.1 |
+
+### Results on `ea6c8d92`
+
+Two loads ran at a time, on ten cores. The test suite and the fault matrix used the other cores, at load averages of up to 157. Rounds took 5 s unless the table says otherwise.
+"Busy" is the mean use of a load's own cores, with its clients.
+
+| Aggregators | Run | Sites | Requests | Faults | Slowest blend | Busy |
+|---|---|---|---|---|---|---|
+| 1 | Random faults | 110 | 55,000 | 40 | 12.7 s | 51% |
+| 1 | Backup and restore | 110 | 23,073 | 23 | 5.1 s | 61% |
+| 1 | Torn power failures and a full disk | 110 | 45,340 | 31 | 5.9 s | 66% |
+| 3 | 2 workers, random faults | 160 | 67,823 | 25 | 15.3 s | 81% |
+| 3 | A worker, combined faults | 160 | 68,348 | 81 | 10.3 s | 78% |
+| 3 | Torn power failures and full disks | 160 | 65,218 | 17 | 8.3 s | 64% |
+| 3 | Stalled or failing flushes on a majority, with a kill or a pause | 160 | 35,863 | 6 | 3.0 s | 58% |
+| 3 | The leader loses its large packets for 68 s, and is then paused for 68 s | 160 | 52,036 | 3 | 48.6 s | 51% |
+| 3 | One node's uplink is cut before closes; rounds of 3 s | 60 | 13,334 | 8 | 3.3 s | 89% |
+| 3 | Nodes are removed and added, and keys rotated, with kills | 160 | 37,254 | 31 | 13.2 s | 84% |
+| 3 | A worker, 40 ms, combined faults, backup and restore. **Failed the rule of `change_id`** | 160 | 37,078 | 39 | 10.9 s | 75% |
+| 3 | A worker; upgrade from `a183d6f6` with combined faults, and a kill at the rise to level 5; half of the SDK sites on 0.3.1 | 160 | 59,648 | 51 | 6.0 s | 82% |
+| 3 | Rounds of 30 s, 1,500 sites reconnecting, the leader down for 66 s, a full restart | 4,000 | 127,338 | 2 | 10.0 s | 68% |
+| 3 | A worker, rounds of 40 s, dimension 8; full restarts, killed compute processes and an emptied disk | 34,060 | 280,278 | 5 | 12.7 s | 52% |
+| 7 | A worker, 40 ms, random and combined faults | 110 | 82,151 | 58 | 7.5 s | 65% |
+
+All four promises held for 302,582 acknowledged uploads, in 1,049,782 requests and 420 faults, of which 245 were part of a combination. 93,409 served blends equalled the computation without a
+cluster. There were also 1,509 changes of settings, 1,224 joins, 363 removed operators, 206 ended site tokens and 95 killed agents. No node logged a traceback.
+
+- The blend of 48.6 s was a plain client's, whose polls time out after 23 s. SDK sites waited at most 2.5 s during those faults.
+- At 34,060 sites, the single pass ran 18 times. The preload started 12 times, but ten of them ended before they had read anything. The other two read 3,072 and 10,240 uploads.
+- At 4,000 sites, the load processes' event loops lagged by 1.1 s at the 90th percentile.
+- The SDK raised 54 errors, all `BlendExpiredError` in the two loads with a restore.
+
+### A shorter repeat on `b31c7aca`
+
+This commit's source differs by one comment. Seven loads with new seeds had 202,528 requests and 140 faults, at load averages of 118 to 191. Other tests were found
+on the same cores at its end, and four loads had them 92% to 95% busy. No rule of P1 to P3 failed. Five loads passed, and **two failed**:
+
+| Load | Failure |
+|---|---|
+| 3 aggregators and a worker, 40 ms, a restore | The rule of `change_id` again: one audit entry just before the kill, and one after the restore |
+| 7 aggregators and a worker, 40 ms | The nodes were never all ready in the 70 s after a restart of one. **An agent had no blend for 101 s**, and only 347 uploads were acknowledged in 130 s. The run also had too few revocations |
+
+The second load was degraded before its first fault: a connection between nodes took 115 ms instead of 40, and uploads already got 503. Later, nodes lost the commit log 43 times, and
+rounds of 5 s took about 10 s. Sites that had a receipt got their blends within 19.1 s. The same cluster passed above on 65% of its cores, and once before on 96%. So a lack of CPU time
+is the likely cause: the host also took about 30% of the machine's CPU time then. Repeated once on cores that were 70% busy, the same seed passed, with 2,889 acknowledged
+uploads and no blend later than 9.6 s.
+
+### Not checked on the release
+
+- Separate machines, rounds of 10 minutes, 5 aggregators, a sampled reference set, and a preload that finishes.
+- Real power failures. The simulation tears only cached writes to existing files: no direct write, and no change of a directory.
+- The 60 s in most loads, whose faults last under 17 s. Only three faults of 66 to 68 s could break that rule.
+- A defect in the kernel itself, and agents' uploads and compact blends against the computation without a cluster.
+- Clocks, `recover`, certificates of another CA, load balancers, space definitions, and whether replaced node keys are refused.
+- etcd 3.5. The guarantees had cited [runs with 3.5.16](promise-audit-0.3.1.md), which predate this version.
+
+## Version 0.3.0 on separate machines
+
+The guarantees had this table until 0.4.0.
+
+With version 0.3.0 on separate virtual machines, SDK sites, plain clients and agents ran ten rounds of 60 s through
+killed and paused processes, partitions, an emptied disk and a 15 s power loss of all nodes:
+
+| Sites | Nodes | Promises | Last blend after the power returned, worse of two runs |
+|---|---|---|---|
+| 12,000 | 3 of 4 cores | All held | 24 s |
+| 30,000 | 3 and a worker, of 4 cores | All held | 53 s |
+| 8,000 in bursts, without agents | 3 of 1 core, overloaded | P4 failed | 285 s |

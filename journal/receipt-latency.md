@@ -1,6 +1,6 @@
 # Receipt latency against CPU time
 
-This supersedes the pacing of [commit-log-cpu.md](commit-log-cpu.md).
+This supersedes the pacing of [commit-log-cpu.md](commit-log-cpu.md). [batch-spacing.md](batch-spacing.md) replaces its minimum of 8 ms.
 
 ## Problem
 

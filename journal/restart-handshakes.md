@@ -92,11 +92,19 @@ with cheaper handshakes than OpenSSL 3.0.
 A backoff of up to 60 s after connect timeouts would end a retry storm on a saturated link. It was not built, because a node
 without power also gives timeouts, so blends would be late after every power loss.
 
-## Two open bugs that no server rule fixes
+## Limits, and one open bug
 
 **A flood sheds probes.** Before its handshake, a probe's connection has the same bytes as a site's, and may have the same
 address. So any rule serves both with the same probability, which is below 1 in a flood. `probe_port` gives the node the missing fact.
+`test_listener.py` asserts that a shed probe's retry precedes the older connections, and `test_probe_port.py` that the port needs no front end.
 
-**A pause soon after a restart is noticed late.** A restarted node takes 5 to 25 s to its first blend, and is as silent as a
+**Retries never fall below a fixed rate.** Behind a saturated link, a site sees only connect timeouts, and so it does when the nodes have no power. In the second case, a node can start at any
+moment and then owes the blend within 60 s. So each site must try at least once a minute in both cases, and a fleet's rate has a floor that grows with its size. The cap of 15 s
+leaves the rest of that minute to the handshakes. `test_failover.py` asserts that the backoff reaches the cap and stays there.
+
+**A client that only polls cannot notice a paused node.** That node's kernel still acknowledges every packet, and a node that holds a poll sends nothing either. The bytes are the same until
+the poll's `wait` ends, and the paused node can send none. Only a request to another node differs, which is what a watch is. `test_recovery.py` asserts that each other node then serves the blend.
+
+**A pause soon after a restart is noticed late.** This bug is open, because a node could send more. A restarted node takes 5 to 25 s to its first blend, and is as silent as a
 paused one. A site that left it within 4 s would so open a second connection in every restart. Only a sign of life on the waiting
 poll would tell the two apart, and aiohttp hides interim responses.

@@ -68,5 +68,7 @@ to 20 ms. The second column is the state from 10 s to 20 s after the onset, in o
   from 13 to 42 ms, and in another run from 31 to 53 ms. With twenty it was replaced.
 - If leading is what makes each node slow, the leadership keeps moving, every 40 s. A longer wait could keep a leader that
   has really failed beyond P4's 60 s. This case ran only in the simulation of `tests/unit/control/membership/test_leadership.py`.
+- **Open: `bursty_leader_keeps_leading`.** The window covers 4.8 s, so a leader with repeated stalls of under 2 s keeps leading. A second window of
+  minutes would find it. That was not built: it would also keep a recovered member slow, and so ineligible, for minutes.
 - A slow node keeps its shards, so sites that use it still see its delay.
 - A link whose bandwidth is saturated was not tested.

@@ -110,7 +110,19 @@ and 73.4 with it, so the cause lies elsewhere.
 | Labelled: peak MiB | 85, 84, 84 | 100, 99, 99 |
 
 With smaller writes of rows, two more runs of the counted rows had 73.9 and 73.4 MiB, against 71.7 and 73.8. The labelled rows had 97.8 against 82.2, and so miss the goal.
-The [log of blocks](block-log.md) takes 8 of those 15 MiB, and the rest was not located. The imported modules take 1 MiB more than in 0.3.1.
+The [log of blocks](block-log.md) takes 8 of those 15 MiB, and the imported modules 1 more.
+
+Another 4 MiB were an array of all blocks' bounds, which each upload built. It is now searched by chunk. Three alternating runs:
+
+| A million rows of 16 features | 0.3.1 | 0.4.0 |
+|---|---|---|
+| Counted: CPU seconds | 91.9, 94.1, 98.2 | 73.0, 90.1, 91.0 |
+| Counted: peak MiB | 73, 73, 73 | 74, 74, 74 |
+| Labelled: CPU seconds | 116.0, 116.2, 92.4 | 111.5, 109.5, 101.3 |
+| Labelled: peak MiB | 83, 84, 83 | 94, 94, 95 |
+
+The labelled rows still miss the goal by 11 MiB. The heap at the exit is 11 MiB larger, which is the size of the logs: 0.3.1 kept 8 bytes for each sample,
+and the logs of labels and of blocks keep 10 each. Both hold the sample's key, so only one joint log could close the gap. That was not built.
 
 ## Other seeds
 

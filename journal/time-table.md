@@ -171,7 +171,7 @@ a perfect network would probably not have met the 60 s.
 
 A power loss under 240,000 sites on six such nodes also lost no acknowledged upload. Its driver was saturated, so its times say nothing.
 
-## The last table: 6d588787
+## Faults at full size: 6d588787
 
 400,000 sites on three nodes of 4 cores, on an idle 32-core AMD EPYC virtual machine whose memory had been touched once before. No profiler ran. Each column is **one run**, and
 [Performance](../docs/performance.md#large-fleets) has the commands. The first two are successive closes with the next round's uploads, so they are harder than the first table's.
@@ -200,10 +200,60 @@ Against the second table, the p99 fell from 38.5 to 22.8 s, and from 73.2 to 36.
 mean site, and 3.5 times as many handshakes; after second 40 about 1,300 sites were left, and after second 46 the nodes were half idle. After the restart, a blend followed its site's first handshake within a second at the 90%, and the last 17 s
 were mostly backoff, with 1.7 to 3.3 cores idle.
 
+## Three runs without a fault: fa35f7f7
+
+These are the runs of [the comparison with 0.3.1](release-comparison-0.4.0.md#a-round-of-400000-sites), with rounds of 340 s, on a machine with AVX2 only.
+
+| Seconds: half, 90%, last | First | Second | Third |
+|---|---|---|---|
+| **Last blend; limit** | **15.2; 2.0** | **17.0; 2.0** | **31.8; 2.0** |
+| Close seen | 0.1, 0.2, 0.2 | 0.2, 0.2, 0.2 | 0.3, 0.3, 0.3 |
+| Prepare | 1.1, 1.2, 1.2 | 1.3, 1.5, 1.5 | 2.2, 2.3, 2.3 |
+| Plan | 1.7, 1.8, 1.8 | 1.9, 2.4, 2.4 | 2.9, 3.3, 3.3 |
+| Tiles | 13.7, 14.9, 14.9 | 15.8, 16.6, 16.6 | 25.8, 27.8, 27.8 |
+| Delivery | 8.7, 13.5, 15.2 | 9.1, 14.6, 17.0 | 15.8, 27.1, 31.8 |
+| Cores up to the 90%: user, kernel, interrupts, idle, steal | 83, 10, 5, 2, 0% | 84, 10, 5, 1, 0% | 59, 8, 6, 1, 27% |
+| A node's core-seconds: front ends, compute, state, storage | 23, 25, 3, 2 | 25, 26, 3, 3 | 37, 37, 5, 4 |
+
+In the first two, the last sites were those of the last tiles. They are a third faster than the run above. The machine, the interval and a few commits differ, and which of those matters is unknown.
+
+## A reconnection and a kill: 3dbd03f9
+
+**One run** with `--interval 300 --rounds 2 --fault reconnect kill --overlap-seconds 60`, on a machine with AVX2 only. No site missed a round, and no answer was wrong.
+
+| Seconds: half, 90%, last | 37.5% reconnect | A node killed |
+|---|---|---|
+| Plan | 2.7, 5.5, 5.5 | 3.3, 4.0, 4.0 |
+| Tiles | 17.7, 22.5, 22.5 | 24.9, 25.3, 25.3 |
+| Delivery | 15.8, 43.6, 59.6; p99 51.8 | 15.5, 28.8, 65.9; p99 42.5, and 12 sites over 60 |
+| Handshakes before its blend: a site of the last 10%, any site | 1.12, 0.41 | 0.96, 0.11 |
+| Receipt p99 of the next round | 26.7, over all of it | 34.7, over its first 60 s |
+| The driver's lag: p99 | 1.4 | 0.6 |
+
+In both, the last sites needed a handshake, and came long after the tiles. After the kill, no core was idle for 40 s. The run had 1.3 million refused connections, 785,000 timeouts and 396,000 shed handshakes.
+
 ## What stands in the way
 
-- **The nodes are busy, at 12 times the limit.** A site costs 270 microseconds in the compute process against 41, and 280 in the front ends against 20, which includes its watch and the next round's uploads.
+- **The nodes are busy, at 8 to 16 times the limit.** With 6d588787, a site costs 270 microseconds in the compute process against 41, and 280 in the front ends against 20, which includes its watch and the next round's uploads.
   Even without any front end, the tiles would need 8 s of 4 cores. So 10 s needs both a kernel at its speed on a quiet core, 130 microseconds, and front ends at half of their cost.
 - **Niceness gives the compute threads only 1.6 of 4 cores,** although they are runnable for twice as long as they run. The front ends take 1.7.
 - **A restart needs 240 core-seconds of each node up to the 90%,** which is the whole 60 s of 4 cores. At its best, the fleet connected 10,000 sites a second. In the first 25 s, no node had many blends, and 0.7 cores were idle.
-- A kill and a reconnection were not repeated at this size. With ad9217ca and 100,000 sites on three nodes of one core, their p99 was 29 s and 52 s, against 20 s without a fault, in one run each.
+
+## The missed targets
+
+Three nodes of 4 cores, unless stated. [Performance](../docs/performance.md) has the ranges.
+
+| Case | Target | Measured (runs) | Roofline | Remaining bottleneck | What was tried |
+|---|---|---|---|---|---|
+| 400,000 sites, close to blend p99 | 10 s | 16.6 s (3) | [2.0 s](#how-the-limit-is-counted) | [Compute and front ends each take half of the cores](#what-stands-in-the-way) | [A compute process](compute-process.md), [cheaper delivery and niceness](delivery-path.md) |
+| A node paused; killed; 37.5% reconnect | 20 s | 36; 43; 52 s (1 each) | [3.1 s on two nodes](#faults-at-full-size-6d588787) | [The tiles on 8 cores, and then handshakes](#a-reconnection-and-a-kill-3dbd03f9) | [Held watches](delivery-path.md#a-failed-nodes-watches) |
+| Last blend after a full restart | 60 s | 84 s (1) | [11.6 s](#how-the-limit-is-counted) | [1.4 ms a site for its handshake, poll and blend](restart-handshakes.md#what-stands-in-the-way) | [Reservations and a short backlog](restart-handshakes.md), [cheaper handshakes](handshake-cost.md) |
+| CPU time for each site and round | 3 ms | 3.5 and 3.7 ms steady (2), 4.9 ms in a first round (3) | [A bare server: 1.4 ms for a first round's handshakes, and 34 to 171 us a poll](front-end-cost.md#the-roofline) | [Front ends: OpenSSL, wakeups and Python](front-end-cost.md#what-stands-in-the-way) | [Front-end changes](front-end-cost.md#what-changed), [batched polls](delivery-path.md#what-each-change-gains) |
+| A node's memory | 8 GiB | 9.1 GiB (3), 10.7 GiB after a kill (1) | [14.5 KiB a connection](front-end-cost.md#the-roofline) | [OpenSSL's buffers](front-end-cost.md#what-stands-in-the-way), and 3 to 5 GiB in the compute process | [From 19.4 to 17.5 KiB](front-end-cost.md#what-changed), [state in arrays](state-in-arrays.md) |
+| New uploads a second, at a p99 of 0.5 s | 16,000 | 10,800 (3), one at that p99 | [98 to 135 us an upload](storage-process.md#the-roofline) | [763 us: Python in the front ends, and the storage process's event loop](upload-path.md#what-stands-in-the-way) | [A storage process](storage-process.md), [shared memory and direct I/O](upload-path.md#what-each-change-gained) |
+| Unchanged uploads a second | 20,000 | 14,270 (3) | [76 us more for reads and hashes](storage-process.md#the-roofline) | [The same, and the read](upload-path.md#what-stands-in-the-way) | The same |
+| Kernel, 4,000 typical uploads | 0.45 s | 0.54 s with AVX2 (3); 0.42 to 0.52 s with AVX-512 | [0.15 s with AVX-512](kernel-speed.md#roofline) | [A quarter is products, and the rest is spread thinly](kernel-speed.md#sixth-attempt-what-remains-is-spread-thinly) | [Six attempts](kernel-speed.md) |
+| 4,000 sites, p99, in no more memory | 0.3 s | 0.33 s, in 8% more (3) | 0.02 s, [counted as above](#how-the-limit-is-counted) | Not profiled at this size. [Two more processes](storage-process.md#costs) take memory | [A compute process](compute-process.md#measurements), [faster receipts](upload-path.md#the-slowest-receipt-of-a-round) |
+| Cold start of a million, twelve nodes | 25 s | 36 s (3) | [About 19 s before the tiles, with the older state machine](cold-start.md#each-change) | [A worker's start and tiles alone take 28 s](cold-start.md#with-the-storage-and-compute-processes) | [Read-ahead, one pass and a preload](cold-start.md) |
+| A restart under SDK sites, nodes of one core | 1.4 times the handshakes' limit | 1.7 and 1.8 times in the better two of 3 | [The highest rate of blends](restart-handshakes.md#results) | [5 to 7 s until the first blend](restart-handshakes.md#results) | [Waiting instead of backoff](handshake-cost.md#waiting-instead-of-backing-off) |
+| A million on six machines: p99 in a pause; last blend after a power loss | 20 s; 60 s | 112 s; 95% late (1 each) | [1.5 s; 7.3 s](#a-million-sites) | [The machines' network, and 47 s of loading](#a-million-sites) | [Two fixes, and a rejected longer backoff](#separate-machines-measure-their-network) |

@@ -75,6 +75,10 @@ of the round had only 3,400 to 6,200 receipts.
 | Two refusals for each admission, and half a second of tolerance at any delay | 16,000 offered gave 6,996 receipts a second, with 102,000 copies |
 | 250 ms in the commit queue, and 150 ms for frequent sites | Nodes refused while 1.5 of 12 cores were idle. We suspect this limit, because a saturated commit takes about 0.2 s. It is now 400 ms |
 | The socket's age counted the wait behind a connection's own pipelined requests | An idle node refused 125 of 600 pipelined uploads |
+| `Retry-After` was rounded down, so the first two seconds of scheduled retries returned together | In the model, one second had 539 commits. Rounded to the nearest second, the worst has 655, and rounded up 597 |
+
+At three times the capacity, the model commits half of its capacity and uploads wait 3.4 s in their sockets, after which real sites send copies. That is the expected
+failure `receipts_fall_far_above_capacity`.
 
 ## Results
 

@@ -73,6 +73,12 @@ site that last uploaded before the previous withdrawal, and a kept blend can hol
 **Limits.** Fleet deviations come from every room type, so the site drops them after every withdrawal. A withdrawn site of another
 type can also have moved the fleet scale, and so have affected which peers of the site's own type were chosen. That blend is kept.
 
+**Why a site can still lose a blend that did not hold the withdrawn site.** Take two fleets in which site S has received the same blends, and W was
+a peer of S only in the first. S must drop its blends in the first. To keep them in the second, the cluster must tell S which fleet it is in, at each
+withdrawal. It would also have to know the peers of rounds whose uploads have expired, since S retains a blend for 11 days and each node computes only its
+shards. So S drops them in both, and gives no count rather than a wrong one. A site of 0.3.1 compares one digest, so that must change at every withdrawal.
+For later releases this is a cost of the design and no proof, because the cluster could remember the peers. So it is an open bug, `unrelated_withdrawal_stops_counts`.
+
 **A restore** takes both limits from the cluster that sites used last, and so voids only what that cluster had voided. If it cannot
 read all changes, or a source differs, it voids everything: the missing change may be any site's. So does the first withdrawal of a
 site that has not uploaded since the restore.

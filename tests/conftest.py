@@ -1,30 +1,16 @@
 """Fixtures that run real local clusters. A missing etcd fails a test and never skips it."""
 
 import contextlib
+import os
 import shutil
 
 import pytest
-from xdist.scheduler import LoadFileScheduling
 
 from protoblend.admin.provisioning.launcher import LocalCluster
 from tests.support.cluster import create_test_cluster, print_node_logs
 
-
-class SerialFaultScheduling(LoadFileScheduling):
-    """Assigns all of `tests/faults` to one worker."""
-
-    def _split_scope(self, nodeid):
-        return "faults" if nodeid.startswith("tests/faults/") else super()._split_scope(nodeid)
-
-
-def pytest_xdist_make_scheduler(config, log):
-    """With two workers, as on a small machine, run one fault test at a time.
-
-    Their rounds close on a timer, so two at once overload 2 cores and take longer than in sequence.
-    """
-    if config.getoption("dist") == "loadfile" and config.getoption("numprocesses") == 2:
-        return SerialFaultScheduling(config, log)
-    return None
+# Seeded tests need the same masks in each run and process.
+os.environ["PROTOBLEND_MASK_SECRET"] = "tests"
 
 
 @contextlib.contextmanager

@@ -33,12 +33,13 @@ def _measure_round(feature_count: int, sample_count: int) -> tuple[float, float]
     labels = rng.integers(CLASS_COUNT, size=sample_count + MAX_ROW_COUNT)
     features = means[labels] + 5 * rng.normal(size=(len(labels), feature_count))
     features += rng.normal(size=(len(labels), _NOISE_FACTOR_COUNT)) @ factors
-    prototypes = (means + 4 * rng.normal(size=means.shape)).astype("<f4")
     classes, support = tuple(range(CLASS_COUNT)), (50.0,) * CLASS_COUNT
 
     def run_round(model: SiteModel, number: int) -> None:
         model.add_samples(features[:10] + number, labels[:10])
         model.build_upload()
+        # A blend that repeats the previous one would cause no fit.
+        prototypes = (means + 4 * rng.normal(size=means.shape)).astype("<f4")
         model.apply_blend(
             Blend("site", number, model.encoder.space, "", classes, prototypes.tobytes(), support)
         )

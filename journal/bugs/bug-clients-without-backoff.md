@@ -16,7 +16,7 @@ also end an iteration of the event loop after 40 ms; the gain of that alone was 
 
 ## Measurements
 
-The command is in [Performance](../../docs/performance.md#a-full-restart). Times are from the close to the last blend,
+The command is in [the figures of 0.3.1](../figures-of-0.3.md#clients-without-backoff). Times are from the close to the last blend,
 with an outage of 5 s. Twelve cores were reserved, but other programs sometimes ran on them. P1 to P3 held in every
 run that finished. One run before the fix was stopped, because tests disturbed it.
 

@@ -19,3 +19,19 @@ A fix of those nine was [tried and undone](bug-unmoved-site-reports-move.md).
 The two tests between them show what is open.
 
 **Later.** [ok-status](../ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.
+
+**Limit.** I tried other limits on Wi-CaL. Each link was labelled on one day, and then got the rows of another day: its own, those of another link in its room, or those of the other room.
+
+| Limit | Own rows reported as a move, of 48 | Another link noticed, of 72 | The other room noticed, of 96 |
+|---|---|---|---|
+| 0.1 | 23 | 72 | 93 |
+| 0.2 | 14 | 72 | 93 |
+| 0.3 | 5 | 70 | 91 |
+| 0.45 | 3 | 68 | 84 |
+| 0.6 | 2 | 65 | 78 |
+| **0.9** | 1 | 56 | 65 |
+| 1.5 | 1 | 31 | 45 |
+
+The two distributions overlap: a limit that reports half of the unmoved days still misses moves. The limit stays at 0.9, because 22 of the 788 unmoved sites above already exceed it.
+The former expected failure demanded a move for the offset that `test_move_to_another_room_is_noticed` must accept as drift, from the same generator and seed.
+`test_counts_after_a_move_to_a_similar_room_are_right_or_marked` asserts that the site reports no move, that its `ok` counts are within 1, and that its intervals cover the truth.

@@ -12,7 +12,7 @@ etcd serves no compacted revision. In the test, log indexes 23 to 60 were missin
 | Search the WAL's bytes for our keys and checksums | Not built. It also finds the entries that a new leader has replaced, and nothing of ours tells them apart |
 | **Read each record's Raft index** | Chosen. About 100 lines, which only offline commands run |
 
-**Fix.** `wal_writes.py` reads the WAL backward, so an entry counts only if its index is one below the last. It verifies etcd's CRC-32C of
+**Fix.** `control/etcd/wal.py` reads the WAL backward, so an entry counts only if its index is one below the last. It verifies etcd's CRC-32C of
 each record, and stops at damage, a gap, a leader's snapshot, an alarm or another program's write. The WAL has no revisions. So the database's
 newest 64 writes must occur in it exactly once, which numbers the earlier ones. Otherwise `recover` names the gap, as before.
 

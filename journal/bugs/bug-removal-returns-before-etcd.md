@@ -15,6 +15,8 @@ member removal reproduces the outage.
 | **Wait until a majority of the members lacks it** | Chosen. Every later quorum includes one of them |
 
 **Fix.** A node's status lists `pending_removal_names`, and the command waits for it before it stops the node, also when it is repeated.
-A node of 0.3.1 does not report the field, so during an upgrade the command may still return early.
+A node of 0.3.1 omits the field, so the command takes it from every upgraded node that reads the log. The first version took it from one view, which
+could be that of 0.3.1. While no node is upgraded, none reports etcd's members, and the command returns as that of 0.3.1 does.
+The second version also returned while no node read the log, as during an election. `test_a_lost_commit_log_confirms_no_removal` covers that.
 
 **Test.** `test_one_of_three_nodes_may_die_as_soon_as_a_fourth_is_removed` in `tests/faults/test_interrupted_removal.py`.

@@ -33,4 +33,8 @@ No order can work. With A in the named directory and B in its successor, either 
 copied B and A replaced it. A record of what each restore copied would tell these apart, and was not built. It would miss the
 restores of 0.3.0, and a replacement on the node's machine, which changes no file that `restore` reads.
 
+**The limit in 0.4.0.** Take one backup and two histories. In one, nothing follows it. In the other, the certificate is replaced, and then every disk and
+directory that recorded this is lost. `restore` reads the same bytes in both. In the first, sites that trust only the operator's CA need that certificate. So it
+keeps the certificate and prints its serial number, which `test_a_withdrawal_that_no_source_has_is_left_to_the_operator_to_check` asserts.
+
 **Test.** `tests/unit/admin/backup/test_restored_certificates.py`.

@@ -14,3 +14,7 @@ itself can still be wrong: an offset from the peers cannot be told from people
 **Test.** `test_interval_of_a_vacant_room_without_labels_includes_zero`.
 
 **Later.** [ok-status](../ok-status.md#the-nine-bugs) closes what was open here, and replaced the tests that were expected to fail.
+
+**Limit.** A site does not know its offset from its peers. A vacant room with the offset `o` and a steady count `k` with the offset `o - (mean(k) - mean(0))` have the same mean row, and a site without labels has
+no noise level to compare with. In one of the four rooms of the former expected failure, the second history has the smaller offset, and so is the likelier under the test's own generator. A rule that answers 0 there is wrong
+for the likelier history. `test_vacant_room_without_labels_has_the_rows_of_an_occupied_room_with_another_offset` has the same four rooms. It asserts that, and that no row is `ok` and every interval covers both counts.

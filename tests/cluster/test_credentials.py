@@ -200,7 +200,8 @@ def test_a_stolen_bundle_holds_no_token_and_is_refused_after_the_rotations(local
             call_until_answered(cluster, old_cluster.admin_token, "GET", path, None, name)[0] == 401
         )
     environment = os.environ | {TOKEN_VARIABLE: old_cluster.admin_token}
-    assert "replaced" in run_cli("status", *option, env=environment, expected_status=1).stderr
+    errors = run_cli("status", *option, env=environment, expected_status=1).stderr
+    assert f"the token in {TOKEN_VARIABLE} is invalid, revoked or replaced" in errors
     assert enroll_sites(cluster) == tokens
     run_round(cluster, tokens)
 

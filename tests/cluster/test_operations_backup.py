@@ -20,6 +20,7 @@ from tests.support.credentials import copy_bundle
 from tests.support.operations import (
     assert_receipts_exist,
     call_node,
+    call_until_answered,
     enroll_sites,
     run_round,
     send_uploads,
@@ -356,6 +357,9 @@ async def test_a_poll_for_round_1_ends_at_once_if_a_restore_has_lost_it(
         local.stop()
         run_cli("restore", path, new_directory)
         assert (await client.get_current_round()).round > 1
+        # A site of 0.3.1 sends the same poll as one that has never uploaded.
+        request = tokens["bus-0"], "GET", "/v1/sites/bus-0/blend?after=0"
+        assert call_until_answered(load_cluster(new_directory), *request)[0] == 204
         with pytest.raises(BlendExpiredError):
             await client.wait_for_blend(5)
 

@@ -65,8 +65,7 @@ async def test_disks_of_a_majority_fail(create_cluster, node_count, fault):
         expected_blend = await cluster.fetch_probe_blend(healthy[0], blend_round, wait_seconds=30)
         with load.declare_outage():
             await inject_faults(cluster, faulty_nodes, **DISK_FAULTS[fault])
-            # Unlike `GET /v1/rounds/current`, this answers while a log entry waits for its votes.
-            round_number = (await cluster.admin.list_rounds())[-1].round
+            round_number = await load.get_open_round()
             await cluster.require_refusal(healthy[0], round_number, REFUSAL_CODES[fault])
             for name in cluster.names:
                 assert await cluster.fetch_probe_blend(name, blend_round) == expected_blend

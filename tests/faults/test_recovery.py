@@ -122,6 +122,34 @@ async def test_sdk_sites_replace_a_failed_owner_on_open_connections(create_clust
     assert new_count < site_count / 6
 
 
+async def test_a_plain_client_whose_poll_of_a_paused_node_times_out_is_served_by_another(
+    create_cluster,
+):
+    """The paused node's connection is as silent as that of a node that holds the poll."""
+    cluster = await create_cluster(node_options=NODE_OPTIONS)
+    api = ApiClient(cluster.local.cluster)
+    site_id, (paused_name, *other_names) = api.enroll_site(), cluster.names
+    assert put_whole(api, site_id, (1, 1), cluster.create_upload()).status == 201
+    request = (
+        f"GET /v1/sites/{site_id}/blend?after=0&wait=40 HTTP/1.1\r\nHost: node\r\n"
+        f"Authorization: Bearer {api.tokens[site_id]}\r\n\r\n"
+    )
+    with api.open_connection() as stream:
+        stream.sendall(request.encode())
+        async with cluster.pause_nodes(paused_name):
+            url = cluster.local.cluster.get_node(other_names[0]).url
+            path, token = "/v1/admin/rounds/1/close", api.cluster.admin_token
+            await wait_until(
+                lambda: api.send_request("POST", path, token=token, url=url).status == 200
+            )
+            stream.settimeout(1)
+            with pytest.raises(TimeoutError):
+                stream.recv(1)
+            for name in other_names:
+                url = cluster.local.cluster.get_node(name).url
+                assert api.get_blend(site_id, "after=0&wait=30", url=url).message["round"] == 1
+
+
 @pytest.mark.fault_matrix
 async def test_new_sites_in_a_burst_need_no_second_handshake(create_cluster):
     cluster = await create_cluster(node_options=NODE_OPTIONS)

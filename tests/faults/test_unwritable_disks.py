@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import resource
 import signal
@@ -11,6 +12,7 @@ import pytest
 
 from protoblend.control.etcd.log import EtcdLog
 from protoblend.protocol.errors import UnavailableError
+from tests.support.api_client import ApiClient
 from tests.support.cluster import wait_until
 from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import call_node, call_until_answered, run_round, send_uploads
@@ -63,6 +65,26 @@ async def test_last_blend_is_served_while_a_majority_cannot_write(create_cluster
         await wait_until(lambda: not cluster.local.is_ready("node3"))
         statuses = [send_request(tokens["bus"], "GET", "/v1/sites/bus/blend") for _ in range(3)]
     assert statuses == [200] * 3
+
+
+async def test_open_round_is_served_while_an_entry_waits_for_stalled_disks(create_cluster):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await asyncio.to_thread(send_uploads, config, tokens, sequence=7)
+    for name in ("node1", "node2"):
+        await cluster.injectors[name].inject_faults(fsync_stall=True)
+    close = "POST", "/v1/admin/rounds/1/close", None, "node3"
+    assert call_node(config, config.admin_token, *close)[0] == 503
+    api = ApiClient(config)
+
+    def get_round(url):
+        response = api.send_request("GET", "/v1/rounds/current", token=tokens["bus"], url=url)
+        return response.status == 200 and response
+
+    for url in config.urls:
+        response = await wait_until(functools.partial(get_round, url), 30)
+        assert response.message["round"] == 1
+        assert response.headers["Protoblend-Highest-Sequence"] == "7"
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -64,6 +64,9 @@ def parse_column_options(
     if invalid_filters := [text for text in filters or () if "=" not in text]:
         message = f"{invalid_filters[0]!r} is not COLUMN=VALUE"
         raise typer.BadParameter(message, param_hint="--where")
+    if time_format and "%" not in time_format and time_format not in ("excel", "seconds"):
+        message = f"{time_format!r} is not excel, seconds or a format such as '%d/%m/%Y %H:%M'"
+        raise typer.BadParameter(message, param_hint="--time-format")
     return ColumnOptions(
         label=label,
         time=time,

@@ -76,7 +76,8 @@ def call_cluster(
 
     from protoblend.admin.client.api import AdminClient
     from protoblend.admin.client.status import record_cluster_start
-    from protoblend.config.cluster import load_cluster
+    from protoblend.config.cluster import get_token_source, load_cluster
+    from protoblend.protocol.errors import ErrorCode, ProblemError
 
     async def run_operation() -> _Result:
         cluster = load_cluster(directory)
@@ -86,7 +87,13 @@ def call_cluster(
             await record_cluster_start(client)
             return await operation(client)
 
-    return asyncio.run(run_operation())
+    try:
+        return asyncio.run(run_operation())
+    except ProblemError as error:
+        if error.code != ErrorCode.UNAUTHORIZED:
+            raise
+        detail = f"the token in {get_token_source(directory)} is invalid, revoked or replaced"
+        raise ProblemError(error.code, detail) from None
 
 
 def call_fleet(

@@ -6,15 +6,19 @@ from typing import Annotated
 import typer
 
 from protoblend.cli.output import format_count, print_line
-from protoblend.cli.site_state import StateOption, require_state_directory
+from protoblend.cli.site_state import StateOption, require_directory_owner
+from protoblend.errors import ExpectedError
 
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The site's backup.")]
 
 
 def back_up_site(file: FileArgument, state_directory: StateOption) -> None:
-    """Save a site's labels and encoder in one file, whether or not the agent runs."""
+    """Save a site's labels and encoder in a new file, whether or not the agent runs."""
     from protoblend.site.state.backups import write_backup
 
+    # The file may hold the only copy of a lost device's labels.
+    if file.exists():
+        raise ExpectedError(f"{file} already exists; choose another file name")
     samples = format_count(write_backup(state_directory, file), "labelled sample")
     print_line(f"Wrote {file} with {samples}. They are raw rows, so keep it private.")
 
@@ -24,6 +28,6 @@ def restore_site(file: FileArgument, state_directory: StateOption) -> None:
     from protoblend.site.state.backups import restore_backup
 
     if state_directory.exists():
-        require_state_directory(state_directory)
+        require_directory_owner(state_directory)
     samples = format_count(restore_backup(file, state_directory), "labelled sample")
     print_line(f"Restored {samples} into {state_directory}.")

@@ -1,6 +1,7 @@
 """`protoblend site run`."""
 
 import os
+import re
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -20,7 +21,8 @@ from protoblend.cli.column_options import (
     TimeZoneOption,
     parse_column_options,
 )
-from protoblend.cli.output import format_count
+from protoblend.cli.output import format_count, print_notice
+from protoblend.cli.setting_names import correct_setting_name
 from protoblend.cli.site_state import StateOption
 from protoblend.errors import ExpectedError
 
@@ -148,7 +150,7 @@ def run_site(
 
     token: TokenSource | JoinToken
     if token_file and (token_file.exists() or not join_token_file):
-        token = functools.partial(token_file.read_text, "utf-8-sig")
+        token = functools.partial(_read_site_token, token_file)
     elif TOKEN_VARIABLE in os.environ:
         token = os.environ[TOKEN_VARIABLE]
     elif join_token_file:
@@ -158,6 +160,9 @@ def run_site(
         raise typer.BadParameter(message, param_hint="--token-file")
     if invalid_tags := [tag for tag in tags or [] if "=" not in tag]:
         raise typer.BadParameter(f"{invalid_tags[0]!r} is not KEY=VALUE", param_hint="--tag")
+    for key in (tag.partition("=")[0] for tag in tags or []):
+        if key != (name := correct_setting_name(key)) and name in ("room_type", "hardware"):
+            print_notice(f"Warning: the tag {key!r} finds no peers; spell it {name!r}.")
     share_allocator_arenas()
     handle_sigterm()
     log_handler = logging.StreamHandler()
@@ -255,3 +260,11 @@ def run_site(
         raise ExpectedError(str(error)) from None
     if invalid_count:
         raise ExpectedError(f"skipped {format_count(invalid_count, 'invalid row')}")
+
+
+def _read_site_token(path: Path) -> str:
+    from protoblend.protocol.joins import JOIN_TOKEN_PATTERN
+
+    if re.match(JOIN_TOKEN_PATTERN, token := path.read_text("utf-8-sig").strip()):
+        raise ValueError(f"{path} holds a join token; pass it as --join-token-file")
+    return token

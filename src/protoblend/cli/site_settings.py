@@ -1,6 +1,5 @@
 """`protoblend sites configure` and `protoblend sites join-token`."""
 
-import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -23,6 +22,7 @@ from protoblend.cli.output import (
     print_notice,
     print_table,
 )
+from protoblend.cli.setting_names import correct_setting_name
 
 if TYPE_CHECKING:
     from collections.abc import Iterable
@@ -44,8 +44,6 @@ CapacityOption = Annotated[
     int | None, typer.Option(min=1, help="The most people that the room holds.")
 ]
 _MAX_WARNING_COUNT = 20
-# By spelling without separators. As a tag key, `room-type` would change no peer.
-_SETTING_NAMES = {n.replace("_", ""): n for n in ("room_type", "hardware", "mode", "capacity")}
 
 
 def configure_sites(
@@ -228,8 +226,7 @@ def _parse_change(
                 param_hint="--tag",
             )
     for name in (*values, *(unset or [])):
-        known_name = _SETTING_NAMES.get(re.sub(r"[\W_]", "", name.lower()), name)
-        if name != known_name:
+        if name != (known_name := correct_setting_name(name)):
             raise AdminError(f"{name!r} is not a setting; spell it {known_name!r}")
     fields = {name: values.pop(name, "") for name in ("room_type", "hardware")}
     others = {"mode": mode, "capacity": capacity, "unset": unset or []}

@@ -125,7 +125,6 @@ def label_rows(
     from protoblend.site.agent.repeated_hours import convert_to_wall_clock
     from protoblend.site.labels import DEFAULT_MAX_HOLD_SECONDS, LabelPeriods
 
-    require_state_directory(state_directory)
     row_zone = parse_time_zone("--row-time-zone", row_time_zone)
     if (input_path is None) == (current_count is None):
         raise typer.BadParameter("pass either LABELS.csv or --now COUNT")
@@ -194,6 +193,7 @@ def _submit_labels(state_directory: Path, labels: "LabelPeriods", row_zone: tzin
     from protoblend.csv_input.times import format_time
     from protoblend.site.state.remote_calls import submit_labels
 
+    _require_site_state(state_directory)
     labels = msgspec.structs.replace(
         labels, is_wall_clock=row_zone not in (None, UTC), has_utc_rows=row_zone == UTC
     )
@@ -238,7 +238,7 @@ def print_label_requests(
     from protoblend.site.state.open_requests import RequestQuery
     from protoblend.site.state.remote_calls import submit_query
 
-    require_state_directory(state_directory)
+    _require_site_state(state_directory)
     zone = parse_time_zone("--time-zone", time_zone)
     if (result := submit_query(state_directory, RequestQuery(count))) is None:
         raise ExpectedError(
@@ -281,7 +281,7 @@ def reset_site(
     """
     from protoblend.site.state.store import SiteStore
 
-    require_state_directory(state_directory)
+    _require_site_state(state_directory)
     with SiteStore(state_directory) as store:
         store.reset(keeps_labels=keep_labels)
         store.save()
@@ -289,7 +289,15 @@ def reset_site(
     print_line(f"Reset the site in {state_directory}. It keeps its {kept}.")
 
 
-def require_state_directory(directory: Path) -> None:
+def _require_site_state(directory: Path) -> None:
+    from protoblend.site.state.store import has_state_files
+
+    require_directory_owner(directory)
+    if not has_state_files(directory):
+        raise ExpectedError(f"{directory} holds no site's state; pass the agent's --state")
+
+
+def require_directory_owner(directory: Path) -> None:
     if not directory.is_dir():
         raise ExpectedError(f"state directory {directory} does not exist")
     if (owner_id := directory.stat().st_uid) != os.geteuid():

@@ -95,12 +95,17 @@ def load_cluster(directory: Path | str) -> Cluster:
             "`protoblend cluster up` or `protoblend cluster init` created"
         )
     config = load_toml(directory / CLUSTER_CONFIG_FILE, ClusterConfig)
-    source, token = TOKEN_VARIABLE, os.environ.get(TOKEN_VARIABLE, "").strip()
-    if not token:
-        source, token = DEFAULT_FILES.admin_token, read_token(directory / DEFAULT_FILES.admin_token)
+    source = get_token_source(directory)
+    token = read_token(source) if isinstance(source, Path) else os.environ[source].strip()
     if not token.isprintable():
         raise ConfigError(f"{source} must hold one token on one line")
     return Cluster(directory, config, token)
+
+
+def get_token_source(directory: Path) -> str | Path:
+    """Return the environment variable or the file that holds the operator's token."""
+    is_variable_set = os.environ.get(TOKEN_VARIABLE, "").strip()
+    return TOKEN_VARIABLE if is_variable_set else directory / DEFAULT_FILES.admin_token
 
 
 def read_token(path: Path) -> str:

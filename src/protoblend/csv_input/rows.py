@@ -101,7 +101,10 @@ class RowReader(Table[Row]):
         # By site. A site leaves the second with its first complete row.
         self._warm_sites: set[str | None] = set()
         self._warm_up_counts = collections.Counter[str | None]()
-        advice = "If the label column has another name, pass --label-column"
+        advice = (
+            "If the label column has another name, pass --label-column. "
+            "Rows without labels need the column too, with empty cells"
+        )
         known_names = self.feature_names or self._saved_names
         super().__init__(stream, options, [options.label], advice, known_names)
 

@@ -211,7 +211,8 @@ class Table(abc.ABC, Generic[_Row]):
                     return header, line_number
             has_cells = any(map(text.count, DELIMITERS)) and text.strip(_BLANK_CHARACTERS)
             if has_cells and _NUMERIC_LINE.fullmatch(text):
-                _logger.warning("skipped line %d, which precedes the header", line_number)
+                if not row_count:
+                    _logger.warning("skipping rows from line %d until a header", line_number)
                 row_count += 1
             elif has_cells and not row_count and not _TIME_CELL.search(text):
                 found = text.strip()[:80]

@@ -91,7 +91,9 @@ class TimeParser:
             raise AmbiguousInputError(f"{cell}, which {error}") from None
         except (ValueError, OverflowError, re.error) as error:
             expected = "Unix time or a date that starts with the year, or pass --time-format"
-            if self._time_format:
+            if text and not any(map(str.isdecimal, text + date_text)):
+                expected = "a time. If the line is a total or a remark, pass --ignore-line"
+            elif self._time_format:
                 expected = f"the format {self._time_format!r}"
             elif is_clock(text) and ":" in text and not date_text:
                 expected = "a date too; pass --date-column"

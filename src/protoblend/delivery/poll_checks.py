@@ -116,7 +116,7 @@ class PollChecker:
 
     async def _read_open_round(self) -> ClusterState:
         """A site cannot upload to a round whose close is being committed, and would back off."""
-        await self._follower.synchronize()
+        await self._follower.synchronize_receipts()
         is_due = not self._get_current_round().seconds_until_close
         overdue_seconds = self._clock.get_overdue_seconds() if is_due else 0
         if 0 < overdue_seconds < _CLOSE_TIMEOUT_SECONDS:

@@ -3,7 +3,7 @@
 import copy
 import itertools
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -77,6 +77,8 @@ class SiteRunner:
     def train_model(self, site: SiteData) -> SiteModel:
         """Return the site's model before its first upload."""
         model = SiteModel(self.encoder)
+        # A random secret would give each run other results.
+        model.sample_store = replace(model.sample_store, mask_secret=b"evaluation")
         model.add_samples(site.train_features, site.train_labels, site.train_times)
         history = (
             site.test_features[:0] if site.unlabelled_features is None else site.unlabelled_features

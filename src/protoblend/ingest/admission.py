@@ -154,7 +154,7 @@ class UploadAdmission:
         spacing_seconds = self._get_window_seconds() / (_RETRY_RATE_FRACTION * commit_count)
         max_seconds = min(_MAX_RETRY_SECONDS, seconds_until_close / 2)
         self._retry_time = min(max(self._retry_time, now) + spacing_seconds, now + max_seconds)
-        return max(int(self._retry_time - now), 1)
+        return max(round(self._retry_time - now), 1)
 
 
 def _create_time_window(count: int) -> collections.deque[float]:

@@ -5,7 +5,6 @@ For an unchanged upload, the same quorum confirms that it holds the earlier payl
 
 import asyncio
 import collections
-import math
 import time
 from collections.abc import Callable
 
@@ -30,23 +29,14 @@ from protoblend.serving.ipc.payload_buffer import PayloadHandle, PayloadReader
 from protoblend.storage.uploads import PayloadReference, get_upload_segment
 
 _MAX_BATCH_UPLOAD_COUNT = 512
-# This many uploads cost far more than their batch, so pacing would only delay them.
+_MAX_BATCHES_IN_FLIGHT = 8
+_SPACING_SECONDS_PER_BATCH = 0.015
+_SPACING_SECONDS_PER_NODE = 0.003
+_LINEAR_NODE_COUNT = 7
+# From this many queued uploads on, pacing would limit the rate of clients that wait for receipts.
 _MAX_PACED_UPLOAD_COUNT = 48
 # A large fleet sends more than that in one interval without any burst, so its limit is higher.
 _SITES_PER_PACED_UPLOAD = 1600
-_MAX_BATCHES_IN_FLIGHT = 8
-# With this many batches in flight, the next one waits longer, and grows meanwhile. It does not
-# wait for their end, which takes several round trips on a slow link.
-_BUSY_BATCH_COUNT = 2
-_BUSY_SPACING_SECONDS = 0.04
-# Every aggregator handles every node's batches. Unpaced, they shrink until its loop is saturated.
-_SPACING_SECONDS_PER_NODE = 0.003
-_MIN_SPACING_SECONDS = 0.008
-_LINEAR_NODE_COUNT = 7
-# A batch costs the cluster as much CPU time as 30 uploads. After one of N uploads, the next waits
-# for this times the square root of N: 18 ms at 1,500 uploads a second, and 60 ms at 5,000. A linear
-# rule would cap the rate of clients that wait for each receipt.
-_SIZE_SPACING_SECONDS = 0.0035
 _TIMER_RESOLUTION_SECONDS = 0.001
 
 
@@ -62,6 +52,17 @@ class PendingUpload(msgspec.Struct):
     call: SiteCall
     # Gets the state machine's decision.
     on_outcome: Callable[[UploadOutcome], None]
+
+
+def compute_spacing_seconds(other_node_count: int, in_flight_count: int) -> float:
+    """Return the time from the start of one batch to that of the next.
+
+    A batch costs the cluster as much CPU time as 30 uploads. A high rate, a slow link and a slow
+    disk all keep more batches in flight, and so make them larger. See journal/batch-spacing.md.
+    """
+    # Every node reads every entry, so the log's work grows with the square of the node count.
+    node_factor = other_node_count * max(1, other_node_count / _LINEAR_NODE_COUNT)
+    return _SPACING_SECONDS_PER_NODE * node_factor + _SPACING_SECONDS_PER_BATCH * in_flight_count
 
 
 class UploadBatcher:
@@ -83,7 +84,6 @@ class UploadBatcher:
         self._queue: collections.deque[PendingUpload] = collections.deque()
         self._in_flight_count = 0
         self._start_time = float("-inf")
-        self._size_spacing_seconds = 0.0
         self._max_paced_count = _MAX_PACED_UPLOAD_COUNT
         self._timer: asyncio.Handle | None = None
 
@@ -109,7 +109,6 @@ class UploadBatcher:
             if batch := self._take_batch():
                 self._in_flight_count += 1
                 self._start_time = time.monotonic()
-                self._size_spacing_seconds = _SIZE_SPACING_SECONDS * math.sqrt(len(batch))
                 spawn_task(self._run_batch(batch))
         # Uploads of disconnected clients must not pile up behind a stalled commit.
         while self._queue and not self._queue[0].call.is_pending:
@@ -118,16 +117,7 @@ class UploadBatcher:
     def _get_next_start_time(self) -> float:
         if len(self._queue) >= _MAX_BATCH_UPLOAD_COUNT:
             return self._start_time
-        node_count = self._count_other_nodes()
-        # Every node reads every entry, so the log's work grows with the square of the node count.
-        spacing_seconds = (
-            _SPACING_SECONDS_PER_NODE * node_count * max(1, node_count / _LINEAR_NODE_COUNT)
-        )
-        # A batch of a one-node cluster is cheap.
-        if node_count:
-            spacing_seconds = max(spacing_seconds, _MIN_SPACING_SECONDS, self._size_spacing_seconds)
-        if self._in_flight_count >= _BUSY_BATCH_COUNT:
-            spacing_seconds = max(spacing_seconds, _BUSY_SPACING_SECONDS)
+        spacing_seconds = compute_spacing_seconds(self._count_other_nodes(), self._in_flight_count)
         if len(self._queue) < self._max_paced_count:
             spacing_seconds = max(spacing_seconds, self._follower.batch_interval_seconds)
         return self._start_time + spacing_seconds

@@ -88,7 +88,8 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     started_at: float | None = None
     removed_names: list[str] = []
     # Those of `removed_names` that etcd's quorum may still count, so that they must keep running.
-    pending_removal_names: list[str] = []
+    # Release 0.3.1 omits it.
+    pending_removal_names: list[str] | None = None
     # The node's clock.
     unix_time: float | None = None
     # Whether the node is between the first and the last step of a rotation of node keys.

@@ -9,6 +9,8 @@ import threading
 import weakref
 from collections.abc import Sequence
 
+from protoblend.runtime.memory import create_memory_file
+
 # Not `fallocate`, which need not touch the pages.
 _ZEROS_SIZE_BYTES = 1 << 20
 _MAX_PART_COUNT = os.sysconf("SC_IOV_MAX")
@@ -18,7 +20,7 @@ class BoardFile:
     """Thread-safe. Its methods raise `OSError` without free memory."""
 
     def __init__(self) -> None:
-        self.descriptor = os.memfd_create("blends-of-a-round")
+        self.descriptor = create_memory_file("blends-of-a-round")
         weakref.finalize(self, os.close, self.descriptor)
         self.used_size_bytes = self.reserved_size_bytes = 0
         self._lock = threading.Lock()

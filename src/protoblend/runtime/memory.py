@@ -1,4 +1,4 @@
-"""Limits the freed memory that the C allocator keeps."""
+"""Memory calls of the C library: memory files, and limits on what its allocator keeps."""
 
 import ctypes
 import os
@@ -7,6 +7,18 @@ import os
 _malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _MAX_MMAP_THRESHOLD_BYTES = 32 << 20
+_MFD_CLOEXEC = 1
+
+
+def create_memory_file(name: str) -> int:
+    """Return the descriptor of a new anonymous file. Raises `OSError`.
+
+    Python builds that target an old glibc, such as conda-forge's, lack `os.memfd_create`.
+    """
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
 
 
 def share_allocator_arenas() -> None:

@@ -14,6 +14,7 @@ from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 
+from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.joins import JoinRequest
 from protoblend.protocol.tokens import format_site_token
 from protoblend.runtime.files import write_file
@@ -86,6 +87,10 @@ class Joiner:
             try:
                 request = JoinRequest(identity.secret, identity.generation)
                 generation = await client.join_cluster(request, deadline - time.monotonic())
+            except RequestRefusedError as error:
+                if error.code == ErrorCode.NOT_FOUND:
+                    error.detail = "a join token needs release 0.4.0 on every node; upgrade them"
+                raise
             finally:
                 self._is_joining = False
             self._identity = msgspec.structs.replace(identity, generation=generation)

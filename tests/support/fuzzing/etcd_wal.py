@@ -5,6 +5,7 @@ from pathlib import Path
 
 from protoblend.admin.backup.wal_writes import iterate_writes_backward
 from protoblend.control.etcd.empty_wal import encode_frames, encode_message
+from protoblend.control.etcd.wal import WalPosition, advance_wal_position, verify_wal_position
 from tests.support.fuzzing.target import Target
 
 KEY_PREFIX = b"protoblend/1/test/"
@@ -46,7 +47,12 @@ WAL = encode_wal(
 
 
 def check_wal(content):
-    """The writes are consecutive in a log that the member has had."""
+    """The writes are consecutive in a log that the member has had, and the guard accepts it."""
+    with tempfile.TemporaryDirectory() as name:
+        (path := Path(name, "0.wal")).write_bytes(content)
+        position = advance_wal_position(path.parent, WalPosition(path.name))
+        assert position.offset <= len(content)
+        assert verify_wal_position(path.parent, position)
     values = b",".join(read_values(content))
     assert any(b",%b," % values in b",%b," % history for history in HISTORIES) or not values
     return bool(values)

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import hashlib
 import io
-import os
 import re
 import tempfile
 import zipfile
@@ -37,6 +36,7 @@ from protoblend.protocol.certificates import (
 from protoblend.reporting.absent_sites import AbsentSites
 from protoblend.reporting.cache_file import CacheFile
 from protoblend.reporting.dashboard.activity import SavedActivity
+from protoblend.runtime.memory import create_memory_file
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.label_table import LabelOptions
 from protoblend.site.client.state import Outbox
@@ -63,7 +63,7 @@ from tests.support.onnx_models import build_model
 @contextlib.contextmanager
 def open_memory_file(content=b""):
     """Yield the path of a file that holds `content`."""
-    with open(os.memfd_create("fuzzed"), "wb", buffering=0) as file:
+    with open(create_memory_file("fuzzed"), "wb", buffering=0) as file:
         file.write(content)
         yield Path(f"/proc/self/fd/{file.fileno()}")
 

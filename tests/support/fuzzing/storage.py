@@ -2,7 +2,6 @@
 
 import contextlib
 import io
-import os
 import sys
 import zipfile
 import zlib
@@ -24,6 +23,7 @@ from protoblend.protocol.rounds import DeltaBase, Manifest, RoundSettings
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.replication.voters import Membership, Voter
+from protoblend.runtime.memory import create_memory_file
 from protoblend.storage import compression
 from protoblend.storage.index import SegmentIndex, get_prefix
 from protoblend.storage.records import encode_records, scan_records, split_records
@@ -111,7 +111,7 @@ SEGMENT = b"".join(encode_records(PAYLOADS, 0)[0])
 
 def check_segment(content):
     """Whatever precedes them, intact records are found, and every record matches its digest."""
-    with open(os.memfd_create("segment"), "wb", buffering=0) as file:
+    with open(create_memory_file("segment"), "wb", buffering=0) as file:
         content += SEGMENT
         locations = scan_records(file.fileno(), file.write(content))
     records = {key: content[start : start + size] for key, (start, size) in locations.items()}

@@ -126,18 +126,18 @@ def test_unknown_algorithm_version_is_refused():
 
 
 @pytest.mark.parametrize(
-    "fields",
+    ("fields", "message"),
     [
-        {"prototypes": b"1234"},
-        {"classes": (1, 1)},
-        {"classes": (1, 0)},
-        {"classes": (0, 21)},
-        {"unlabelled_mean": b"1234", "unlabelled_count": 256},
-        {"sample_counts": (5,)},
-        {"sample_counts": (5, 0)},
+        ({"prototypes": b"1234"}, "one row of 2"),
+        ({"classes": (1, 1)}, "classes do not ascend"),
+        ({"classes": (1, 0)}, "classes do not ascend"),
+        ({"classes": (0, 21)}, "classes do not ascend"),
+        ({"unlabelled_mean": b"1234", "unlabelled_count": 256}, "one row of 2"),
+        ({"sample_counts": (5,)}, "one row of 2"),
+        ({"sample_counts": (5, 0)}, "a sample count is not positive"),
     ],
 )
-def test_inconsistent_upload_is_refused(fields):
+def test_inconsistent_upload_is_refused(fields, message):
     upload = msgspec.structs.replace(create_upload("a", [0, 1], [5, 5], np.eye(2)), **fields)
-    with pytest.raises(ValueError, match=r"one row of 2|classes do not ascend"):
+    with pytest.raises(ValueError, match=message):
         prepare_round({"site": upload})

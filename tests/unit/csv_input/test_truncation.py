@@ -82,3 +82,9 @@ def test_an_undetectable_cut_changes_only_the_last_row(text):
 
     assert read_rows(text[:-1]) == read_rows(text[:-1] + "\n")
     assert read_rows(text[:-1])[:-1] == read_rows(text)[:-1] != []
+
+
+def test_row_that_continues_a_cut_first_cell_changes_no_other_row():
+    """The cut row `1` and the row `2,0.5` have the bytes of the row `12,0.5`."""
+    rows = RowReader(PipeInput("label,a\n3,0.25\n1" + "2,0.5\n4,0.75\n"))
+    assert [(row.label, *row.features) for row in rows] == [(3, 0.25), (12, 0.5), (4, 0.75)]

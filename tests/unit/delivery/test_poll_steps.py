@@ -6,7 +6,6 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from protoblend.delivery.long_poll import MAX_BATCH_SIZE
 from protoblend.protocol.errors import ErrorCode
 from tests.unit.delivery.test_long_poll import (
     node,  # noqa: F401
@@ -74,9 +73,12 @@ async def test_a_handover_during_a_release_answers_each_poll_once(node, iteratio
 
 
 @pytest.mark.parametrize("is_log_stalled", [False, True])
-async def test_no_iteration_of_the_loop_answers_a_whole_fleet(node, is_log_stalled, monkeypatch):
-    # Each reply takes 0.5 ms of CPU time, as a full blend in JSON does.
-    monkeypatch.setattr(time, "thread_time", lambda: 0.0005 * len(node.replies))
+@pytest.mark.parametrize(("reply_seconds", "max_count"), [(0.0005, 256), (0.00005, 2048)])
+async def test_no_iteration_of_the_loop_answers_a_whole_fleet(
+    node, is_log_stalled, monkeypatch, reply_seconds, max_count
+):
+    """The CPU times are those of a full blend in JSON, and of one in MessagePack."""
+    monkeypatch.setattr(time, "thread_time", lambda: reply_seconds * len(node.replies))
     if is_log_stalled:
         node.is_log_readable.clear()
     await start_fleet(node)
@@ -89,4 +91,4 @@ async def test_no_iteration_of_the_loop_answers_a_whole_fleet(node, is_log_stall
         await run_iterations(1)
         counts.append(len(node.replies))
     assert counts[-1] == len(SITE_IDS)
-    assert max(b - a for a, b in itertools.pairwise(counts)) <= MAX_BATCH_SIZE
+    assert max(b - a for a, b in itertools.pairwise(counts)) <= max_count

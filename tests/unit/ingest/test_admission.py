@@ -10,6 +10,8 @@ import pytest
 
 from protoblend.ingest.admission import MAX_UPLOAD_COUNT, UploadAdmission
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.site.client.failover import MIN_HEDGE_DELAY_SECONDS
+from tests.support.promises import BrokenPromiseError, check_promise
 
 STEP_SECONDS = 0.001
 
@@ -46,12 +48,13 @@ class Server:
 
 @pytest.mark.parametrize("rate", [2000, 5000])
 def test_overload_keeps_the_throughput_and_a_short_delay(rate):
+    """The delay is the documented 400 ms in the queue, and the 10 ms of a commit."""
     server = Server(capacity=1000)
     server.offer_uploads(rate, 3)
     refusal_count, latencies = server.offer_uploads(rate, 10)
     assert len(latencies) == 10_000
     assert refusal_count == pytest.approx(10 * (rate - 1000), abs=10)
-    assert max(latencies) < 0.45
+    assert max(latencies) < 0.411
     assert server.admission.is_flooded
 
 
@@ -116,7 +119,9 @@ class FrontEnd:
 def test_retries_and_full_sockets_do_not_collapse_the_throughput():
     front_end = FrontEnd()
     front_end.serve_uploads(1500, 10)
-    assert sum(time < 10 for time, _ in front_end.commits) > 7000
+    counts = collections.Counter(int(time) for time, _ in front_end.commits)
+    assert min(counts[second] for second in range(10)) > 600
+    assert sum(counts[second] for second in range(10)) > 7000
     assert len(front_end.commits) == 15_000
     assert max(front_end.delays) < 0.6
 
@@ -148,3 +153,17 @@ def test_a_front_end_that_other_work_delays_refuses_no_upload():
     for index in range(1000):
         front_end.now += 0.02
         front_end.admission.admit_upload(str(index), 2.0, math.inf)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="receipts_fall_far_above_capacity: a refusal costs a quarter of an upload, so uploads "
+    "wait in their sockets until their sites send copies",
+)
+def test_three_times_the_capacity_causes_no_copies():
+    front_end = FrontEnd()
+    front_end.serve_uploads(3000, 10)
+    assert len(front_end.commits) == 30_000
+    with check_promise():
+        assert max(front_end.delays) < MIN_HEDGE_DELAY_SECONDS

@@ -84,7 +84,7 @@ async def run_ready_tasks():
 
 @pytest.fixture
 async def script(monkeypatch):
-    monkeypatch.setattr(batcher, "_BUSY_SPACING_SECONDS", 0)
+    monkeypatch.setattr(batcher, "_SPACING_SECONDS_PER_BATCH", 0)
     return Script()
 
 
@@ -203,3 +203,26 @@ async def test_pacing_delays_only_a_small_batch(script, monkeypatch, site_count,
         script.add_upload(b"site-%d" % index)
         await run_ready_tasks()
     assert len(await script.finish_write()) == expected
+
+
+async def test_a_batch_in_flight_delays_the_next_only_until_its_end(script, monkeypatch):
+    monkeypatch.setattr(batcher, "_SPACING_SECONDS_PER_BATCH", 3600)
+    script.add_upload(b"a")
+    await script.finish_write()
+    for payload in b"b", b"c":
+        script.add_upload(payload)
+        await run_ready_tasks()
+    assert script.writes.empty()
+    await script.finish_append()
+    assert await asyncio.wait_for(script.finish_write(), 10) == [b"b", b"c"]
+
+
+async def test_a_full_batch_waits_for_no_spacing(script, monkeypatch):
+    monkeypatch.setattr(batcher, "_SPACING_SECONDS_PER_BATCH", 3600)
+    script.add_upload(b"first")
+    await script.finish_write()
+    for index in range(512):
+        assert script.writes.empty()
+        script.add_upload(b"site-%d" % index)
+        await run_ready_tasks()
+    assert len(await asyncio.wait_for(script.finish_write(), 10)) == 512

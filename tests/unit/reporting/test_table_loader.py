@@ -177,6 +177,16 @@ async def test_another_node_names_every_unreliable_site_whose_upload_has_expired
     )
 
 
+async def test_a_node_without_any_copy_of_expired_uploads_names_the_worst_sites_and_counts_all():
+    cluster, node = start_cluster(upload_retention_rounds=2)
+    buses = {key: create_site_upload("bus", error=3 + i / 10) for i, key in enumerate(BUSES)}
+    for uploads in (buses, {}, {}, {}):
+        expected = list_unreliable_sites(await cluster.record_round(node, uploads))
+    table = await cluster.record_round(cluster.start_node(), {})
+    assert list_unreliable_sites(table) == expected[:20]
+    assert cluster.state.outcomes.get_shortlists().unreliable_site_count == len(BUSES)
+
+
 @pytest.mark.parametrize("retention_rounds", [2, 3, 7])
 @pytest.mark.parametrize("first_round", [1, 2, 3])
 async def test_every_unreliable_site_is_named_after_the_loss_of_the_recording_node(

@@ -147,6 +147,38 @@ async def test_the_rate_of_a_minoritys_clocks_moves_no_close(
     assert cluster.count_shifts() == 0
 
 
+@pytest.mark.parametrize(("offset_seconds", "expected_time"), [(0, 600), (90, 600), (-90, 599.1)])
+async def test_late_heartbeats_make_no_close_time_early(
+    create_cluster, offset_seconds, expected_time
+):
+    """Each answer takes 0.9 s. Only a node whose own clock is slow cannot correct for that."""
+    cluster = create_cluster()
+    cluster.set_wall_offset("a", offset_seconds)
+    await cluster.run_until(600)
+    for remote in cluster.nodes["a"].detector.nodes.values():
+        remote.heartbeat.unix_time -= 0.9
+        remote.request_time -= 0.9
+    await cluster.get_clock("a").close_round_when_due()
+    assert cluster.state.closed_rounds[1].closed_at == pytest.approx(expected_time)
+
+
+@pytest.mark.parametrize("rate", [1.0, 2.0])
+async def test_delayed_heartbeat_requests_close_no_round_early(create_cluster, rate):
+    """Each request of one node takes 1.8 s, and the answers arrive 0.5 s before the close."""
+    cluster = create_cluster()
+    cluster.nodes["a"].monotonic_rate = rate
+    await cluster.run_until(599)
+    for node in cluster.nodes.values():
+        node.monotonic_seconds += 0.5
+    round_clock, detector = cluster.get_clock("a"), cluster.nodes["a"].detector
+    await detector.send_heartbeats()
+    await asyncio.sleep(0)
+    for remote in detector.nodes.values():
+        remote.request_time -= 1.8
+    await round_clock.close_round_when_due()
+    assert cluster.state.round == 1
+
+
 @pytest.mark.parametrize("fault", ["is_running", "is_reachable"])
 async def test_a_fast_clock_closes_no_round_beside_a_silent_node(create_cluster, fault):
     cluster = create_cluster()

@@ -9,6 +9,7 @@ import pytest
 from protoblend import SiteModel, create_encoder
 from protoblend.aggregation import PreparedRound
 from tests.support.agent_rows import draw_features
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.control.state.test_machine import create_enrollment, create_state
 from tests.unit.control.state.test_withdrawals import (
     ACTIONS,
@@ -68,6 +69,23 @@ def test_only_a_withdrawal_in_its_room_type_stops_a_site_whose_peers_are_offline
     change_site(fleet.state, action, "bus-0")
     fleet.run_round()
     assert not fleet.model.can_predict
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="unrelated_withdrawal_stops_counts: a blend is voided by room type, not by its peers",
+)
+def test_the_withdrawal_of_a_site_that_was_never_a_peer_stops_no_count():
+    fleet = Fleet(BUSES)
+    assert "bus-0" not in fleet.run_round(["bus-1", "bus-2", "bus-3"])
+    fleet.compute_round(["bus-0"])
+    fleet.run_round()
+    assert fleet.model.can_predict
+    change_site(fleet.state, "revoke", "bus-0")
+    fleet.run_round()
+    with check_promise():
+        assert fleet.model.can_predict
 
 
 def test_a_kept_blend_is_still_voided_after_peers_of_another_type_have_joined_it():

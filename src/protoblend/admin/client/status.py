@@ -39,7 +39,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     nodes: list[NodeSummary]
     # `cluster.toml` may still list them.
     removed_names: list[str] = []
-    # As in `NodeStatus`, from the same view as `removed_names`.
+    # As in `NodeStatus`. Empty if the commit log is read, but only by nodes of release 0.3.1.
     pending_removal_names: list[str] = []
     # The median of the nodes' clocks.
     unix_time: float | None = None
@@ -113,7 +113,7 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
         silent_workers=[node.name for node in silent if node.role == "worker"],
         nodes=summaries,
         removed_names=best_view.removed_names,
-        pending_removal_names=best_view.pending_removal_names,
+        pending_removal_names=_list_pending_removals(best_view, views),
         unix_time=statistics.median_low(unix_times) if unix_times else None,
         has_unfinished_rotation=any(item.has_unfinished_rotation for item in views),
         certificate_expiries={node.name: node.certificate_expiries for node in best_view.nodes}
@@ -187,6 +187,17 @@ def _raise_token_error(answers: Sequence[object]) -> None:
     for answer in answers:
         if isinstance(answer, ProblemError) and answer.code in _TOKEN_ERROR_CODES:
             raise answer
+
+
+def _list_pending_removals(best_view: NodeStatus, views: list[NodeStatus]) -> list[str]:
+    """One node's confirmation suffices, because it has asked a majority of etcd's members."""
+    upgraded = [view for view in views if view.pending_removal_names is not None]
+    if best_view.has_commit_log and not any(view.has_commit_log for view in upgraded):
+        return []
+    confirmations = [
+        {*view.removed_names}.difference(view.pending_removal_names or ()) for view in upgraded
+    ]
+    return sorted({*best_view.removed_names}.difference(*confirmations))
 
 
 def _rank_view(view: NodeStatus) -> tuple[bool, bool, int]:

@@ -39,6 +39,7 @@ from protoblend.admin.provisioning.handshakes import fetch_served_certificate
 from protoblend.admin.provisioning.issued import record_start_times
 from protoblend.admin.provisioning.key_files import UNCONFIRMED_KEYS_FILE, locate_key_files
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS
+from protoblend.admin.provisioning.renewal import report_long_validity
 from protoblend.admin.provisioning.replacements import (
     list_fingerprints,
     read_replacements,
@@ -98,7 +99,7 @@ async def rotate_node_keys(
         authority = authority.advance_start_time(
             authority.issue_time + certificates.RESTORE_MARGIN_SECONDS
         )
-    authority = authority.prepare_cutoff(cluster_keys.epoch)
+    report_long_validity(authority := authority.prepare_cutoff(cluster_keys.epoch))
     cutoff_times = authority.list_next_cutoffs()
     withdrawn = cluster_keys.withdrawn_fingerprints | await _list_withdrawn_fingerprints(
         cluster_keys,

@@ -32,6 +32,7 @@ from protoblend.admin.provisioning.bundles import (
 from protoblend.admin.provisioning.certificates import CertificateAuthority, load_authority
 from protoblend.admin.provisioning.cluster_keys import fetch_cluster_keys
 from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.admin.provisioning.renewal import report_long_validity
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
@@ -54,7 +55,7 @@ async def prepare_addition(client: AdminClient) -> tuple[Cluster, CertificateAut
     keys = await fetch_cluster_keys(client)
     keys.require_answer()
     require_listed_nodes(cluster, keys.status)
-    authority = keys.load_authority()
+    report_long_validity(authority := keys.load_authority())
     if generation := keys.get_generation():
         write_generation(cluster.directory, generation)
     names = cluster.config.removed_node_names

@@ -62,8 +62,9 @@ def report_long_validity(authority: CertificateAuthority) -> None:
     age = timedelta(seconds=authority.issue_time - authority.start_time)
     if (period := age + certificates.CERTIFICATE_LIFETIME) > _MAX_APPLE_VALIDITY:
         logger.warning(
-            "The certificates are valid for %d days, but Safari accepts at most %d. To shorten "
-            "that, check the nodes' clocks and run `protoblend secrets rotate nodes --use-clock`.",
+            "The certificates are valid for %d days, but Apple's TLS clients, such as Safari, "
+            "accept at most %d. To shorten that, check the nodes' clocks and run "
+            "`protoblend secrets rotate nodes --use-clock`.",
             period.days,
             _MAX_APPLE_VALIDITY.days,
         )

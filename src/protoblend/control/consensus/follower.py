@@ -51,7 +51,6 @@ _MAX_OVERLAP_COUNT = 8
 _MIN_OVERLAP_SPACING_SECONDS = 0.02
 # Bounds the rate of reads that the aggregators get from all nodes together.
 _READ_SPACING_SECONDS_PER_WORKER = 0.01
-_ANNOUNCEMENT_FEATURE_LEVEL = 3
 # Other tasks run after entries have been applied for this long.
 _APPLY_STEP_SECONDS = 0.02
 # About 3,000 receipts, or 3 ms.
@@ -79,6 +78,23 @@ class _Barrier(NamedTuple):
     number: int
     arrival_time: float
     future: asyncio.Future[None]
+
+
+class _SharedRead:
+    """Runs `read` once for all callers that arrive before it starts."""
+
+    def __init__(self, read: Callable[[], Awaitable[bool]]) -> None:
+        self._read = read
+        self._lock = asyncio.Lock()
+        self._start_count, self._has_succeeded = 0, False
+
+    async def run(self) -> bool:
+        start_count = self._start_count
+        async with self._lock:
+            if start_count == self._start_count:
+                self._start_count, self._has_succeeded = start_count + 1, False
+                self._has_succeeded = await self._read()
+            return self._has_succeeded
 
 
 class LogFollower:
@@ -125,8 +141,8 @@ class LogFollower:
         # Set once an entry has raised. It may be partly applied, so the state is not used again.
         self._apply_failure: str | None = None
         self._apply_lock = asyncio.Lock()
-        self._confirmation_lock = asyncio.Lock()
-        self._confirmation_count, self._is_confirmed = 0, False
+        self._published_read = _SharedRead(self._apply_published_entries)
+        self._confirmed_read = _SharedRead(self._apply_without_writes)
         self._outcomes: dict[bytes, list[Outcome]] = {}
 
     @property
@@ -183,16 +199,19 @@ class LogFollower:
                 raise
         return self.state
 
+    async def synchronize_receipts(self) -> ClusterState:
+        """Like `synchronize_blends`, but the state also has every acknowledged receipt."""
+        try:
+            return await self.synchronize()
+        except UnavailableError:
+            # Without a majority, the read would only delay the error by its timeout.
+            if not (self.is_read_only and await self._confirmed_read.run()):
+                raise
+        return self.state
+
     async def confirm_state(self) -> bool:
         """Return whether the state has every entry that was published before this call."""
-        count = self._confirmation_count
-        async with self._confirmation_lock:
-            # Otherwise, an attempt has started after this call.
-            if count == self._confirmation_count:
-                self._confirmation_count, self._is_confirmed = count + 1, False
-                self._is_confirmed = await self._apply_published_entries()
-                self.is_read_only = self._is_confirmed and self.failure is not None
-            return self._is_confirmed
+        return await self._published_read.run()
 
     async def apply_entries(self, index: int) -> int:
         """Answer the announcement of `index` with `applied_index`, once that is no lower."""
@@ -203,8 +222,7 @@ class LogFollower:
 
     async def announce_entries(self) -> None:
         """Return when every live node has applied the entries that this node has."""
-        if self.state.feature_level >= _ANNOUNCEMENT_FEATURE_LEVEL:
-            await self._announce_index(self.applied_index)
+        await self._announce_index(self.applied_index)
 
     async def submit(self, command: Command) -> Outcome:
         """Commit `command`, and return the outcome of its first copy in the log."""
@@ -264,11 +282,17 @@ class LogFollower:
                 await self._read_signal.wait(max(delay_seconds, _TIMER_RESOLUTION_SECONDS))
 
     async def _apply_published_entries(self) -> bool:
-        if self.record_log is None:
+        is_confirmed = await self._apply_without_writes(is_published_only=True)
+        self.is_read_only = is_confirmed and self.failure is not None
+        return is_confirmed
+
+    async def _apply_without_writes(self, *, is_published_only: bool = False) -> bool:
+        if (log := self.record_log) is None:
             return False
+        read = functools.partial(log.read_without_writes, is_published_only=is_published_only)
         try:
             while True:
-                page = await self._apply_page(self.record_log.read_published)
+                page = await self._apply_page(read)
                 if self.applied_index >= page.head_index:
                     self._require_consistent_state()
                     return True

@@ -116,7 +116,7 @@ class Level4Log:
         return await self._publish_page(after_index, page)
 
     async def read_published(self, after_index: int) -> LogPage:
-        """Like `RecordLog.read_published`."""
+        """Like `RecordLog.read_without_writes` with `is_published_only`."""
 
         async def read_node(address: NodeAddress) -> PublishedLog:
             if address.name == self._own_name:

@@ -34,7 +34,7 @@ from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.tasks import Signal, sleep_coarsely, spawn_task
 
 _TIMEOUT_SECONDS = 5.0
-_PUBLISHED_READ_TIMEOUT_SECONDS = 2.0
+_READ_ONLY_TIMEOUT_SECONDS = 2.0
 # Shorter than the caller's timeout, so that a stalled disk costs no connection.
 _FLUSH_TIMEOUT_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.1
@@ -60,9 +60,10 @@ class RecordRequest(msgspec.Struct, frozen=True):
 class _Exchange:
     """The state of one append or read."""
 
-    def __init__(self, record: CommitRecord, min_index: int, *, is_published_only: bool) -> None:
-        self.read = RecordRead(record, is_published_only=is_published_only)
-        self.is_published_only = is_published_only
+    def __init__(self, read: RecordRead, min_index: int, *, awaits_votes: bool = True) -> None:
+        self.read = read
+        # If false, no answer waits for an fsync.
+        self.awaits_votes = awaits_votes
         # The result must include the entry at this index.
         self.min_index = min_index
         self.start_time = time.monotonic()
@@ -122,7 +123,9 @@ class RecordLog:
         self._propose_page(start_index, page)
         while (start_index := page.last_index) < head_index:
             self._propose_page(start_index, page := await self.etcd_log.read(start_index))
-        page = await self._exchange(head_index, awaits_head=False)
+        page = await self._exchange(
+            _Exchange(RecordRead(self.record), head_index), awaits_head=False
+        )
         if page.last_index < head_index:
             self._polled_index = max(self._polled_index, head_index)
         return page
@@ -141,13 +144,20 @@ class RecordLog:
             )
         if self._etcd_failure is not None:
             raise UnavailableError(self._etcd_failure)
-        return await self._exchange(self._polled_index)
+        return await self._exchange(_Exchange(RecordRead(self.record), self._polled_index))
 
-    async def read_published(self, after_index: int) -> LogPage:
-        """Like `read_linearizable` for all but plain entries. It needs no etcd and no write."""
-        if not self._uses_record():
-            return await self.level_4.read_published(after_index)
-        return await self._exchange(0, is_published_only=True)
+    async def read_without_writes(self, after_index: int, *, is_published_only: bool) -> LogPage:
+        """Like `read_linearizable`, but it needs no etcd and waits for no proposed entry.
+
+        It fails if a silent aggregator's vote may have confirmed an entry. With
+        `is_published_only`, it may miss plain entries, and any majority suffices.
+        """
+        if self._uses_record():
+            read = RecordRead(self.record, is_published_only=is_published_only)
+            return await self._exchange(_Exchange(read, 0, awaits_votes=False))
+        if not is_published_only:
+            raise UnavailableError("below feature level 5, only etcd has the newest receipts")
+        return await self.level_4.read_published(after_index)
 
     async def list_writers(self) -> set[str]:
         return await self.etcd_log.list_writers()
@@ -221,13 +231,9 @@ class RecordLog:
         self._etcd_failure, self._etcd_time = None, time.monotonic()
         self.signal.notify()
 
-    async def _exchange(
-        self, min_index: int, *, awaits_head: bool = True, is_published_only: bool = False
-    ) -> LogPage:
+    async def _exchange(self, exchange: _Exchange, *, awaits_head: bool = True) -> LogPage:
         """Call the aggregators until there is a page to apply."""
-        record = self.record
-        exchange = _Exchange(record, min_index, is_published_only=is_published_only)
-        timeout_seconds = _PUBLISHED_READ_TIMEOUT_SECONDS if is_published_only else _TIMEOUT_SECONDS
+        timeout_seconds = _TIMEOUT_SECONDS if exchange.awaits_votes else _READ_ONLY_TIMEOUT_SECONDS
         calls = [
             asyncio.create_task(self._call_repeatedly(address, exchange))
             for address in self._list_addresses()
@@ -286,7 +292,7 @@ class RecordLog:
             progress = get_progress()
             message = record.create_message(min(start_index, record.confirmed_index))
             needs_vote = is_repeated or exchange.min_index > record.get_visible_index()
-            request = RecordRequest(message, needs_vote and not exchange.is_published_only)
+            request = RecordRequest(message, needs_vote and exchange.awaits_votes)
             # A separate task, because a cancelled call would close its connection.
             await asyncio.wait([call := spawn_task(self._call_node(address, request, exchange))])
             deadline, is_repeated = time.monotonic() + _RETRY_DELAY_SECONDS, True

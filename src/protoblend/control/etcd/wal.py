@@ -1,19 +1,32 @@
-"""Keeps a checksum of the newest file of etcd's write-ahead log. Blocking.
+"""Reads etcd's write-ahead log: a checksum of its newest file, and its requests. Blocking.
 
 etcd takes a truncated or zeroed WAL for a torn write, repairs it silently, and then votes without
 the entries that it had acknowledged. The guard replaces such a member before it can split etcd into
 two histories. From feature level 5 on, no commit depends on that, because the record decides.
 """
 
+import collections
 import functools
+import io
+import itertools
 import os
+import re
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
 # A frame is a little-endian u64 (low 56 bits: record size; next 3 bits: padding), then the record.
 FRAME_HEADER_SIZE_BYTES = 8
+# The patterns match Protocol Buffers messages. No checksum covers a record's type, so it is unused.
+VARINT = rb"([\x80-\xff]{0,9}[\x00-\x7f])"
+_RECORD = re.compile(rb"\x08.\x10%b(?:\x1a%b)?" % (VARINT, VARINT), re.DOTALL)
+# The type, term, Raft index and size of the request. Types 1 and 2 change the membership.
+_ENTRY = re.compile(rb"\x08([\x00-\x02])\x10%b\x18%b(?:\x22%b)?" % (VARINT, VARINT, VARINT))
+# The Raft index and term.
+_SNAPSHOT = re.compile(rb"\x08%b\x10%b(?:\x1a|\Z)" % (VARINT, VARINT))
 
 
 class WalPosition(msgspec.Struct, frozen=True, order=True):
@@ -33,12 +46,8 @@ def find_wal_start(directory: Path, previous: WalPosition | None = None) -> WalP
 def find_last_frame(directory: Path, start: WalPosition) -> range:
     """Return the offsets of the last frame from `start` on. It may be incomplete."""
     with (directory / start.file_name).open("rb") as file:
-        offset = next_offset = file.seek(start.offset)
-        while header := int.from_bytes(file.read(FRAME_HEADER_SIZE_BYTES), "little"):
-            offset = next_offset
-            next_offset += FRAME_HEADER_SIZE_BYTES + header % 2**56 + (header >> 56 & 7)
-            file.seek(min(next_offset, 2**40))
-    return range(offset, next_offset)
+        last = collections.deque(_iterate_frames(file, start.offset), maxlen=1)
+    return last[0][1] if last else range(start.offset, start.offset)
 
 
 def extend_wal_position(directory: Path, start: WalPosition, offset: int) -> WalPosition:
@@ -61,6 +70,54 @@ def verify_wal_position(directory: Path, position: WalPosition | None) -> bool:
         return False
     with path.open("rb") as file:
         return zlib.crc32(file.read(position.offset)) == position.checksum
+
+
+def iterate_requests_backward(wal_directory: Path) -> Iterator[bytes]:
+    """Yield the requests of consecutive Raft indexes, without those that a leader has replaced."""
+    next_index, snapshot_terms = None, {}
+    records = _iterate_records_backward(wal_directory)
+    for (checksum, data), (previous_checksum, _) in itertools.pairwise(records):
+        if compute_crc32c(data, previous_checksum) != checksum:
+            # The last record may be torn.
+            if next_index is not None:
+                return
+        elif snapshot := _SNAPSHOT.match(data):
+            snapshot_terms[decode_varint(snapshot[1])] = snapshot[2]
+        # A Raft state of term 1 or 2 looks like a membership change without a request.
+        elif (entry := _ENTRY.match(data)) and (entry[1] == b"\0" or entry[4]):
+            index = decode_varint(entry[3])
+            if next_index is None or index < next_index:
+                # A leader's snapshot replaces the whole log, unless that has its last entry.
+                is_replaced = snapshot_terms.get(index, entry[2]) != entry[2]
+                if is_replaced or next_index not in (None, index + 1):
+                    return
+                next_index = index
+                yield data[entry.end() :] if entry[1] == b"\0" else b""
+
+
+def _iterate_records_backward(wal_directory: Path) -> Iterator[tuple[int, bytes]]:
+    """Yield each record's data, after the CRC-32C of all data up to it."""
+    for path in sorted(wal_directory.glob("*.wal"), reverse=True):
+        content, records = path.read_bytes(), []
+        for record_offsets, _ in _iterate_frames(io.BytesIO(content), 0):
+            start, stop = record_offsets.start, record_offsets.stop
+            if not (record := _RECORD.match(content, start, stop)):
+                break
+            records.append((decode_varint(record[1]) % 2**32, content[record.end() : stop]))
+        yield from reversed(records)
+
+
+def _iterate_frames(file: BinaryIO, offset: int) -> Iterator[tuple[range, range]]:
+    """Yield the offsets of each record and of its frame. The last one may be incomplete."""
+    file.seek(offset)
+    while header := int.from_bytes(file.read(FRAME_HEADER_SIZE_BYTES), "little"):
+        record = range(start := offset + FRAME_HEADER_SIZE_BYTES, start + header % 2**56)
+        yield record, range(offset, offset := record.stop + (header >> 56 & 7))
+        file.seek(min(offset, 2**40))
+
+
+def decode_varint(content: bytes) -> int:
+    return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(content))
 
 
 def compute_crc32c(data: bytes, checksum: int) -> int:

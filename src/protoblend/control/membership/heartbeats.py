@@ -79,8 +79,14 @@ class RemoteNode:
         return time.monotonic() - self.response_time < LIVENESS_TIMEOUT_SECONDS
 
     def extrapolate_time(self, unix_time: float) -> float:
-        """Advance `unix_time`, which was read from the last heartbeat, to the present."""
-        return unix_time + time.monotonic() - self.response_time
+        """Advance `unix_time`, which was read from the last heartbeat, to the present.
+
+        The node read it between `request_time` and `response_time`. Of the times that this allows,
+        the nearest to this node's clock counts, so a delay moves no clock that agrees with it.
+        """
+        earliest_time = unix_time + time.monotonic() - self.response_time
+        latest_time = earliest_time + self.response_time - self.request_time
+        return min(max(time.time(), earliest_time), latest_time)
 
     def get_live_heartbeat(self) -> Heartbeat | None:
         return self.heartbeat if self.is_live else None
@@ -236,7 +242,8 @@ class FailureDetector:
                 unix_time, read_time = time.time(), time.monotonic()
                 timer = self._get_own_countdown(read_time)
             elif node is not None and (heartbeat := node.get_live_heartbeat()):
-                read_time = (node.request_time + node.response_time) / 2
+                # The latest possible time, because a delayed request must not expire a timer early.
+                read_time = node.response_time
                 unix_time, timer = heartbeat.unix_time, heartbeat.round_countdown
             else:
                 continue

@@ -10,8 +10,8 @@ import math
 import os
 import secrets
 import time
-from collections.abc import Callable, Coroutine
-from typing import Any, NoReturn
+from collections.abc import Callable
+from typing import NoReturn
 
 import msgspec
 
@@ -171,11 +171,10 @@ class FrontEndPool:
         self._front_ends: list[FrontEnd] = []
         metrics.registry.register(NodeProcessCollector(list_child_pids))
 
-    async def start(self) -> list[Coroutine[Any, Any, NoReturn]]:
-        """Bind the public port, and return the loops to run. Raises `ConfigError`."""
+    async def bind_port(self) -> None:
+        """Call this before `run_front_ends`. Raises `ConfigError`."""
         config = self._bundle.config
         self._listener = await bind_socket(await choose_listen_host(config), config.node.port)
-        return [self._run_front_ends()]
 
     def get_unready_reason(self) -> str | None:
         if self._is_draining:
@@ -278,7 +277,7 @@ class FrontEndPool:
             self._overload_start_time = now
         return now - self._overload_start_time
 
-    async def _run_front_ends(self) -> NoReturn:
+    async def run_front_ends(self) -> NoReturn:
         started_count = 0
         async with asyncio.TaskGroup() as group:
             while True:

@@ -17,7 +17,7 @@ from protoblend.serving.ipc.supervisor import RESTART_DELAY_SECONDS
 
 
 async def start_node(node: Node) -> list[Loop]:
-    """Start the front ends, check the disk, and return the loops to run. Raises `ConfigError`."""
+    """Bind the public port, check the disk, and return the loops to run. Raises `ConfigError`."""
     config, replication, rounds = node.bundle.config, node.replication, node.rounds
     settings, follower = config.initial_settings, replication.follower
     try:
@@ -25,8 +25,10 @@ async def start_node(node: Node) -> list[Loop]:
         validate_parameters(settings.strategy, settings.parameters)
     except ValueError as error:
         raise ConfigError(f"initial_settings.parameters: {error}") from None
-    loops = [*await node.sites.front_ends.start(), *await replication.role.start()]
+    await node.sites.front_ends.bind_port()
+    loops = await replication.role.start()
     loops += [
+        node.sites.front_ends.run_front_ends(),
         run_periodically(replication.storage.run_process, RESTART_DELAY_SECONDS),
         run_periodically(node.sites.lifecycle.publish_status, 0),
         run_periodically(node.sites.delivery.watch_log, 0),

@@ -21,6 +21,7 @@ import msgspec
 
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.uploads import MAX_CANONICAL_SIZE_BYTES
+from protoblend.runtime.memory import create_memory_file
 
 logger = logging.getLogger(__name__)
 
@@ -49,7 +50,7 @@ def _order_memory_accesses() -> None:
 
 class PayloadBuffer:
     def __init__(self) -> None:
-        self._pid, self._descriptor = os.getpid(), os.memfd_create("payloads")
+        self._pid, self._descriptor = os.getpid(), create_memory_file("payloads")
         os.ftruncate(self._descriptor, SLOT_COUNT * _SLOT_SIZE_BYTES)
         self._memory = mmap.mmap(self._descriptor, 0)
         # A stack, so that few slots take memory and those stay in the processor's cache.

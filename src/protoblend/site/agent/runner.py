@@ -32,6 +32,8 @@ _SIGNAL_CHECK_SECONDS = 1.0
 # Below the 10 s after which `docker stop` sends SIGKILL.
 _SLOW_SAVE_SECONDS = 5.0
 _SLOW_SAVE_MESSAGE = "still saving the state before the exit; SIGKILL would lose the recent rows"
+# With the wait for the output, below the service's `TimeoutStopSec`.
+_SAVE_TIMEOUT_SECONDS = 20.0
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -143,12 +145,9 @@ def handle_sigterm(site: Site | None = None, output: CountWriter | None = None) 
             threading.Thread(target=terminate_process).start()
 
     def terminate_process() -> None:
-        notice = threading.Timer(_SLOW_SAVE_SECONDS, _logger.warning, [_SLOW_SAVE_MESSAGE])
-        notice.start()
         try:
             if site:
-                site.save_checkpoint()
-            notice.cancel()
+                _save_with_timeout(site)
             if output:
                 output.flush_lines()
         finally:
@@ -163,6 +162,18 @@ def handle_sigterm(site: Site | None = None, output: CountWriter | None = None) 
         # `nohup` ignores SIGHUP.
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
             signal.signal(signal.SIGHUP, start_termination)
+
+
+def _save_with_timeout(site: Site) -> None:
+    """An abandoned save is safe: the labels before each printed count are on disk already."""
+    (thread := threading.Thread(target=site.save_checkpoint, daemon=True)).start()
+    thread.join(_SLOW_SAVE_SECONDS)
+    if thread.is_alive():
+        _logger.warning(_SLOW_SAVE_MESSAGE)
+        thread.join(_SAVE_TIMEOUT_SECONDS - _SLOW_SAVE_SECONDS)
+    if thread.is_alive():
+        message = "the state is not saved after %g s; exiting without the recent rows"
+        _logger.error(message, _SAVE_TIMEOUT_SECONDS)
 
 
 def _send_last_upload(site: Site, *, wait_for_blend: bool) -> None:

@@ -12,7 +12,7 @@ TokenSource = str | Callable[[], str]
 
 def parse_token(text: str) -> str:
     """Return `text` without surrounding space. Raises `ValueError` unless it can be a token."""
-    if not re.fullmatch(r"[!-~]+", token := text.strip()):
+    if not isinstance(text, str) or not re.fullmatch(r"[!-~]+", token := text.strip()):
         raise ValueError("token must be one non-empty string of printable ASCII characters")
     return token
 

@@ -1,6 +1,7 @@
 """`SiteModel`: the public interface to one site's state, and the cache of its fits."""
 
 import hashlib
+import numbers
 import operator
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -110,7 +111,9 @@ class SiteModel:
 
     @capacity.setter
     def capacity(self, capacity: int | None) -> None:
-        if capacity is not None and capacity not in range(1, 2**31):
+        # Not `in range(...)`, which compares a value other than an `int` with every element.
+        is_valid = isinstance(capacity, numbers.Real) and 1 <= capacity < 2**31 and not capacity % 1
+        if capacity is not None and not is_valid:
             raise ValueError(f"capacity is {capacity!r}; expected an integer of 1 or more")
         self._state = self._state._replace(capacity=capacity and int(capacity))
 

@@ -57,8 +57,8 @@ def fit_classifier(
     del site
     counts = local_counts = main.estimate_counts(data.unlabelled)
     peer_support, trust = np.zeros(CLASS_COUNT), None
-    # Without a sample of an occupied room, the site has no count of its own.
-    if blend is None or not data.labels.any():
+    # Samples of fewer than two counts give a flat curve, so the site has no count of its own.
+    if blend is None or len(np.unique(data.labels)) < 2:
         local = None
     else:
         if local is None:

@@ -206,6 +206,7 @@ def _export_header(state: ModelState) -> Arrays:
         "shares_unlabelled_mean": state.shares_unlabelled_mean,
         "tags_digest": state.tags_digest,
         "feature_count": state.encoder.feature_count,
+        "mask_secret": np.frombuffer(state.window.mask_secret, np.uint8),
     }
     return {name: np.asarray(value) for name, value in values.items()}
 
@@ -237,7 +238,8 @@ def _import_window(arrays: Arrays, feature_count: int) -> SampleStore:
         raise ValueError("the samples have invalid labels")
     added_count, correction_count, *run = lengths[3:]
     logs = LabelLog().append_entries(entries), LabelLog().append_entries(block_entries)
-    return SampleStore(samples, *logs, vacancies, added_count, correction_count, RowRun(*run))
+    counts, secret = (added_count, correction_count), arrays["mask_secret"].tobytes()
+    return SampleStore(samples, *logs, vacancies, *counts, RowRun(*run), secret)
 
 
 def _export_stream(state: ModelState) -> Arrays:

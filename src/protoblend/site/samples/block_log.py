@@ -50,12 +50,17 @@ def encode_entry(key: Keys, row_number: Keys, noise_level: Keys) -> Keys:
 def find_memberships(log: LabelLog, keys: Integers) -> Memberships:
     (indices, codes), memberships = log.find_first_entries(keys), np.full((4, len(keys)), NO_BLOCK)
     if (is_found := indices >= 0).any():
-        # By chunk, which bounds temporary memory.
-        ends = (chunk.start + _list_bounds(chunk.to_array())[1:] for chunk in log.chunks)
-        bounds, indices, codes = np.concatenate([[0], *ends]), indices[is_found], codes[is_found]
-        positions = bounds.searchsorted(indices, "right")
-        starts, sizes = bounds[positions - 1], bounds[positions] - bounds[positions - 1]
-        memberships[:, is_found] = starts, sizes, codes & _ROW_MASK, codes >> _ROW_BITS
+        indices, codes = indices[is_found], codes[is_found]
+        starts, stops = np.zeros_like(indices), np.full_like(indices, log.length)
+        # By chunk, which bounds temporary memory. A block may span several.
+        for chunk in log.chunks:
+            bounds = np.r_[0, chunk.start + _list_bounds(chunk.to_array())[1:], log.length]
+            positions = bounds.searchsorted(indices, "right")
+            starts, stops = (
+                starts.clip(min=bounds[positions - 1]),
+                stops.clip(max=bounds[positions]),
+            )
+        memberships[:, is_found] = starts, stops - starts, codes & _ROW_MASK, codes >> _ROW_BITS
     return Memberships(*memberships)
 
 

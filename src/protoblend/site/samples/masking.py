@@ -1,19 +1,20 @@
 """Masks the sum of a class's samples, which hides a sample that is published in several blocks.
 
-The result is a function of the blocks' rows alone, so repeating an upload reveals nothing new.
-That function is piecewise constant, so neither does repeating it with other last digits. Its values
-lie on a grid, which bounds how many blocks an observer can tell apart by trying all of them.
+The result is a function of the blocks' rows and a secret, so repeating an upload reveals nothing
+new. That function is piecewise constant, so neither does repeating it with other last digits.
+Without the secret, an observer cannot compute it for a guess.
 
-    step      an observer cannot remove it by
-    noise     publishing a row in many different blocks
-    weights   averaging over correlated features
-    rounding  computing the other two for a guess, or subtracting uploads
+    step      needs the secret  an observer cannot remove it by
+    noise     yes               publishing a row in many different blocks
+    weights   no                averaging over correlated features, or over deleted states
+    rounding  yes               subtracting uploads
 
-Variances are relative to that of the rows of a block. See journal/deterministic-masking.md.
+Variances are relative to that of the rows of a block. See journal/keyed-masking.md.
 """
 
 import functools
 import hashlib
+import os
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -22,10 +23,15 @@ import numpy as np
 from protoblend.site.arrays import Booleans, Floats, Integers, Rows
 from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE, NORMAL_NOISE
 
+SECRET_VARIABLE = "PROTOBLEND_MASK_SECRET"
+_PROCESS_SECRET = os.urandom(32)
 # By noise level.
 _ROW_VARIANCES = (0.0, 1 / 4, 2.0)
 # One row of a block gives up this weight, and all three share it.
 _MOVED_WEIGHT = 0.9
+# Equal blocks have equal masks, which would bias a prototype. The square of the masks' sum is at
+# most this many times that of independent masks.
+_MAX_COHERENCE = 16
 # The rounding error of a sum has these variances: for each sample, for each ordered pair of equal
 # samples in a block, whose mean would otherwise show their row, and once.
 _SAMPLE_VARIANCE, _REPEAT_VARIANCE, _BASE_VARIANCE = 1 / 16, 1.5, 3 / 4
@@ -52,8 +58,18 @@ class Blocks(NamedTuple):
     noise_levels: Integers
 
 
+def get_default_secret() -> bytes:
+    """Return the secret for a new state: from `SECRET_VARIABLE`, or else a random one."""
+    value = os.environ.get(SECRET_VARIABLE)
+    return hashlib.sha256(os.fsencode(value)).digest() if value else _PROCESS_SECRET
+
+
 def mask_sum(
-    exact_sum: Floats, blocks: Blocks, encode: Callable[[Floats], Floats] | None, site_rows: Rows
+    exact_sum: Floats,
+    blocks: Blocks,
+    encode: Callable[[Floats], Floats] | None,
+    site_rows: Rows,
+    secret: bytes,
 ) -> Floats:
     """Return the masked `exact_sum` of the samples. `site_rows` has those of all classes.
 
@@ -63,20 +79,22 @@ def mask_sum(
     if not (is_masked := levels != NO_NOISE).any():
         return exact_sum
     feature_count, variances = rows.shape[2], rows.var(axis=1, ddof=1)
-    # A repeated row counts once, so that a frequent row's noise cannot dominate the prototype.
-    noise = _compute_row_noise(blocks, variances, len(exact_sum) if encode else 0)
-    noise, embedding_noise = noise[..., :feature_count], noise[..., feature_count:]
+    # One of three choices says little about a block. Without a secret, it survives a deletion.
+    weights = _choose_weights(rows, variances, _compute_row_noise(blocks, variances, 0, b""))
     # Other weights for a block that an earlier version published would split it, and so would
     # weights that depend on the encoder.
-    weights = _choose_weights(rows, variances, noise.sum(axis=1))
     weights *= ((levels == NORMAL_NOISE) * np.sqrt(sample_counts.mean(axis=1)))[:, None]
+    # A repeated row counts once, so that a frequent row's noise cannot dominate the prototype.
+    noise = _compute_row_noise(blocks, variances, len(exact_sum) if encode else 0, secret)
+    noise, embedding_noise = noise[..., :feature_count], noise[..., feature_count:]
     noise *= np.sqrt(variances)[:, None]
     if encode:
         rows, noise = _encode_noise(rows, noise, embedding_noise, encode)
         variances = rows.var(axis=1, ddof=1)
     noise *= np.sqrt(np.take(_ROW_VARIANCES, levels))[:, None, None]
     # The weights apply to the noisy rows, so that several cannot separate a row from its noise.
-    total = exact_sum + noise.sum(axis=(0, 1)) + np.einsum("br,brf->f", weights, rows + noise)
+    masks = noise.sum(axis=1) + np.einsum("br,brf->bf", weights, rows + noise)
+    total = exact_sum + _sum_masks(masks, variances)
 
     is_constant = (rows == rows[:, :1]).all(axis=(0, 1))
     steps = _estimate_steps(rows[0, 0], is_constant, variances.mean(axis=0), site_rows)
@@ -84,17 +102,29 @@ def mask_sum(
     variances[is_masked.argmax(), is_constant] = np.square(steps) / BLOCK_SIZE
     factors = sample_counts * (_SAMPLE_VARIANCE + _REPEAT_VARIANCE * (sample_counts - 1))
     factors = factors.sum(axis=1) + _BASE_VARIANCE / is_masked.sum()
-    return _round_sum(total, factors[is_masked] @ variances[is_masked])
+    return _round_sum(total, factors[is_masked] @ variances[is_masked], secret)
 
 
-def _round_sum(total: Floats, error_variances: Floats) -> Floats:
-    """Round to multiples of a power of two. Such grids are nested, so they add no outcomes."""
-    # A step `s` gives errors of the variance `s**2 / 12`. This is the nearest power of two.
-    steps = np.ldexp(1.0, np.frexp(np.sqrt(6 * error_variances))[1])
+def _sum_masks(masks: Floats, variances: Floats) -> Floats:
+    """Sum `[block, feature]`, and scale down a sum that far exceeds that of independent masks."""
+    scales = np.sqrt(variances.sum(axis=0))
+    standardized = masks / np.where(scales, scales, np.inf)
+    norm = np.linalg.norm(standardized.sum(axis=0))
+    max_norm = np.sqrt(_MAX_COHERENCE) * np.linalg.norm(standardized)
+    return np.asarray(masks.sum(axis=0) * (max_norm / norm if norm > max_norm else 1))
+
+
+def _round_sum(total: Floats, error_variances: Floats, secret: bytes) -> Floats:
+    """Round to a power of two times a secret unit, without which the step would show the spread."""
+    units = np.exp2(_generate_values(b"grid" + secret, len(total)) / 2)
+    # A step `s` gives errors of the variance `s**2 / 12`. This is the nearest one.
+    steps = np.ldexp(units, np.frexp(np.sqrt(6 * error_variances) / units)[1])
     return np.asarray(np.where(error_variances > 0, steps * np.rint(total / steps), total))
 
 
-def _compute_row_noise(blocks: Blocks, variances: Floats, extra_count: int) -> Floats:
+def _compute_row_noise(
+    blocks: Blocks, variances: Floats, extra_count: int, secret: bytes
+) -> Floats:
     """Return values of variance 1 for each feature of each row, and `extra_count` more.
 
     They are a smooth function of the row that is uncorrelated between the rows of a block. It
@@ -109,19 +139,22 @@ def _compute_row_noise(blocks: Blocks, variances: Floats, extra_count: int) -> F
     points = (rows / scales).clip(-_MAX_VALUE, _MAX_VALUE)
     # The blocks of frequent rows vary in their repeats, so their noise leaves little bias.
     points += np.einsum("br,brf->bf", blocks.sample_counts - 1, points + 1)[:, None]
-    projections, combinations, offsets = _create_basis(rows.shape[2], rows.shape[2] + extra_count)
+    projections, combinations, offsets = _create_basis(
+        rows.shape[2], rows.shape[2] + extra_count, secret
+    )
     # A single cosine would give all rows of integers the same noise if its period divided 1.
     phases = np.sin(_MIN_FREQUENCY * np.concatenate(points) @ projections) @ combinations
     return np.asarray(np.sqrt(2) * np.cos(phases + offsets).reshape(*rows.shape[:2], -1))
 
 
-@functools.lru_cache(maxsize=1)
-def _create_basis(feature_count: int, output_count: int) -> tuple[Floats, Floats, Floats]:
+@functools.lru_cache(maxsize=2)
+def _create_basis(
+    feature_count: int, output_count: int, secret: bytes
+) -> tuple[Floats, Floats, Floats]:
     """A feature's coefficients do not depend on the number of later features or outputs."""
-    # `numpy.random` may change its values between versions, and takes 3 MB to import.
-    content = hashlib.shake_128(b"basis").digest(2 * output_count * (2 * _PROJECTION_COUNT + 1))
-    # Uniform, with a variance of 1.
-    values = np.frombuffer(content, "<i2").reshape(output_count, -1) * (np.sqrt(3) / 2**15)
+    values = _generate_values(b"basis" + secret, output_count * (2 * _PROJECTION_COUNT + 1))
+    # With a variance of 1.
+    values = np.sqrt(3) * values.reshape(output_count, -1)
     projections = values[:feature_count, :_PROJECTION_COUNT]
     combinations = values[:, _PROJECTION_COUNT:-1].T * _PHASE_DEVIATION
     return (
@@ -131,14 +164,20 @@ def _create_basis(feature_count: int, output_count: int) -> tuple[Floats, Floats
     )
 
 
-def _choose_weights(rows: Floats, variances: Floats, directions: Floats) -> Floats:
+def _generate_values(seed: bytes, count: int) -> Floats:
+    """Return `count` uniform values from -1 to 1."""
+    # `numpy.random` may change its values between versions, and takes 3 MB to import.
+    return np.asarray(np.frombuffer(hashlib.shake_128(seed).digest(2 * count), "<i2") / 2**15)
+
+
+def _choose_weights(rows: Floats, variances: Floats, noise: Floats) -> Floats:
     """Return the change of each row's weight, which moves a block's mean toward its direction.
 
     That is the sum of its rows' noise, so a row shifts a common factor of the features to the
     same side in most of its blocks.
     """
     points = (rows - rows[:, :1]) / np.sqrt(np.where(variances, variances, np.inf))[:, None]
-    choices = np.einsum("brf,bf->br", points, directions).argmin(axis=1)
+    choices = np.einsum("brf,bf->br", points, noise.sum(axis=1)).argmin(axis=1)
     # A corner of the triangle is chosen in proportion to its exterior angle. Without subtracting
     # that probability, outlying rows would lose weight on average.
     edges = points[:, [2, 0, 1]] - points

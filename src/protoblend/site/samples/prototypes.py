@@ -28,7 +28,7 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
         blocks = _group_rows(samples, store.memberships.select(is_member))
         total = samples["features"].sum(axis=0, dtype=np.float64)
         # An affine map commutes with the mean. A mask on its output could be projected away.
-        mean = mask_sum(total, blocks, None, site_features) / len(rows)
+        mean = mask_sum(total, blocks, None, site_features, store.mask_secret) / len(rows)
         if isinstance(encoder, Encoder):
             mean = mean @ encoder.weights + encoder.bias
         elif (blocks.noise_levels == NO_NOISE).all():
@@ -39,7 +39,7 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
         else:
             site_rows = cast(Rows, np.concatenate([others for others, _ in classes.values()]))
             total, encode = rows.sum(0, np.float64), functools.partial(_encode_rows, encoder)
-            mean = mask_sum(total, blocks, encode, site_rows) / len(rows)
+            mean = mask_sum(total, blocks, encode, site_rows, store.mask_secret) / len(rows)
         counts.append(len(rows))
         means.append(mean)
     return ClassMeans(np.array([*classes], np.int64), np.array(counts, np.float64), np.array(means))

@@ -45,6 +45,7 @@ from protoblend.site.samples.label_log import (
     WITHDRAWN,
     LabelLog,
 )
+from protoblend.site.samples.masking import get_default_secret
 
 WINDOW_SIZE = 2048
 # A block's life is extended by a pseudorandom number of samples, up to this many windows. The
@@ -124,6 +125,7 @@ class SampleStore:
     added_count: int = 0
     correction_count: int = 0
     last_run: RowRun = field(default_factory=RowRun)
+    mask_secret: bytes = field(default_factory=get_default_secret, repr=False)
     # At most one result of `take_index`. Building it costs four times as much as adding a sample.
     _spare_indexes: list[tuple[dict[int, Sample], BlockIndex]] = field(
         default_factory=list, init=False, repr=False
@@ -135,7 +137,8 @@ class SampleStore:
 
     def create_successor(self, feature_count: int) -> "SampleStore":
         """Return an empty store that knows which blocks may have been published."""
-        return replace(self.create_empty(feature_count), block_log=self.block_log)
+        samples = np.empty(0, create_sample_dtype(feature_count))
+        return SampleStore(samples, block_log=self.block_log, mask_secret=self.mask_secret)
 
     def set_labels(self, new: NDArray[np.void]) -> "tuple[SampleStore, int]":
         """Return the store in which each key of `new` has its last label, and how many changed.
@@ -422,6 +425,7 @@ class _Editor:
             self._added_count,
             self._correction_count,
             self._run,
+            store.mask_secret,
         )
         # A new key may have a block already.
         if not self._new_keys:

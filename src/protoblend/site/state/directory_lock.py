@@ -10,6 +10,7 @@ from protoblend.runtime.files import create_directory, remove_abandoned_files
 from protoblend.runtime.forks import register_fork_handler
 from protoblend.site.errors import StateError
 
+LOCK_FILE_NAME = "lock"
 _WAIT_TIMEOUT_SECONDS = 60.0
 _POLL_INTERVAL_SECONDS = 0.05
 
@@ -42,7 +43,7 @@ class DirectoryLock:
 
     def acquire(self) -> None:
         """Lock the directory that is now at the path. Raises `OSError`, `DirectoryLockedError`."""
-        path = self._directory / "lock"
+        path = self._directory / LOCK_FILE_NAME
         if not self._descriptors:
             create_directory(self._directory)
         elif self.is_held():

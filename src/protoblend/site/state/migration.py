@@ -22,7 +22,7 @@ from protoblend.site.state.record_log import archive_file
 
 _Content = TypeVar("_Content")
 
-_FILE_NAMES = ("model.npz", "client.sqlite", "learned-rows.sqlite")
+LEGACY_FILE_NAMES = ("model.npz", "client.sqlite", "learned-rows.sqlite")
 # Version 0.1 evicted a sample only from a window of 2,048.
 _MIN_FULL_WINDOW_SIZE = 2000
 
@@ -36,7 +36,7 @@ class LegacyStateFiles:
         self._directory = directory
         self._damaged_names: set[str] = set()
         # A file that appears later, as on a disk that is mounted late, is left for the next start.
-        self._names = [name for name in _FILE_NAMES if os.path.lexists(directory / name)]
+        self._names = [name for name in LEGACY_FILE_NAMES if os.path.lexists(directory / name)]
 
     def read_model(self) -> SiteModel | None:
         return self._read_file("model.npz", SiteModel.load)

@@ -28,10 +28,10 @@ from protoblend.site.errors import StateError, validate_process
 from protoblend.site.model import SiteModel
 from protoblend.site.model.estimator import compute_tags_digest
 from protoblend.site.state.content import SiteContent, SiteSettings
-from protoblend.site.state.directory_lock import DirectoryLock
+from protoblend.site.state.directory_lock import LOCK_FILE_NAME, DirectoryLock
 from protoblend.site.state.label_table import LabelTable
-from protoblend.site.state.migration import LegacyStateFiles
-from protoblend.site.state.record_log import RecordLog, archive_file
+from protoblend.site.state.migration import LEGACY_FILE_NAMES, LegacyStateFiles
+from protoblend.site.state.record_log import FILE_NAMES, RecordLog, archive_file
 from protoblend.site.state.row_history import RowHistory
 from protoblend.site.state.unmerged import (
     create_unmerged_log,
@@ -42,6 +42,12 @@ from protoblend.site.state.unmerged import (
 )
 
 _logger = logging.getLogger("protoblend.site")
+
+
+def has_state_files(directory: Path) -> bool:
+    """Return whether a site of any version has used `directory`."""
+    names = (LOCK_FILE_NAME, *FILE_NAMES, *LEGACY_FILE_NAMES)
+    return any(os.path.lexists(directory / name) for name in names)
 
 
 class SiteStore(SiteContent):

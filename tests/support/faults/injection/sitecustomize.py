@@ -132,3 +132,8 @@ if defect_name := os.environ.get("FAULT_DEFECT"):
     import node_defects
 
     node_defects.INSTALLERS[defect_name](lambda: trigger_fault("defect"))
+
+if os.environ.get("FAULT_LARGE_ROUNDS"):
+    import large_rounds
+
+    large_rounds.install_patches(trigger_fault)

@@ -40,6 +40,36 @@ async def test_a_removed_node_that_is_cut_off_is_no_voter(cluster):
     assert [node.is_voter for node in status.nodes] == [True, True, False]
 
 
+@pytest.mark.parametrize(
+    ("removed_names", "pending_names", "expected_names"),
+    [(["old"], ["old"], ["old"]), ([], [], ["old"]), (["old"], [], []), (["old"], None, [])],
+    ids=["pending", "lagging", "confirmed", "all-0.3.1"],
+)
+async def test_a_node_of_0_3_1_hides_no_pending_removal(
+    cluster, removed_names, pending_names, expected_names
+):
+    names = [node.name for node in cluster.nodes]
+    views = {name: create_view(cluster, name, names) for name in names}
+    views["node1"].removed_names = views["node2"].removed_names = ["old"]
+    views["node3"].removed_names, views["node3"].pending_removal_names = (
+        removed_names,
+        pending_names,
+    )
+    status = await collect_status(AsyncMock(cluster=cluster, get_status=AsyncMock(wraps=views.get)))
+    assert status.pending_removal_names == expected_names
+
+
+@pytest.mark.parametrize("pending_names", [["old"], []])
+async def test_a_lost_commit_log_confirms_no_removal(cluster, pending_names):
+    """Every node loses the log for a moment if etcd elects a leader during the removal."""
+    names = [node.name for node in cluster.nodes]
+    views = {name: create_view(cluster, name, names, has_quorum=False) for name in names}
+    for view in views.values():
+        view.removed_names, view.pending_removal_names = ["old"], pending_names
+    status = await collect_status(AsyncMock(cluster=cluster, get_status=AsyncMock(wraps=views.get)))
+    assert status.pending_removal_names == pending_names
+
+
 @pytest.mark.parametrize("round_number", [None, 1])
 async def test_bundles_of_a_cluster_that_has_run_cannot_found_it_again(cluster, round_number):
     names = [node.name for node in cluster.nodes]

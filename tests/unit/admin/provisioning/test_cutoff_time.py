@@ -87,7 +87,10 @@ def test_a_clock_that_would_issue_an_expired_certificate_is_refused(directory):
 
 @pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="renewal_exceeds_825_days")
 def test_a_renewed_certificate_is_valid_for_at_most_825_days(directory):
-    certificate = issue_certificate(load_authority(directory, time.time() + 365 * DAY_SECONDS))
+    """The renewal comes 30 days before the expiry, so an earlier end would leave only 118 days."""
+    issue_time = time.time() + 700 * DAY_SECONDS
+    certificate = issue_certificate(load_authority(directory, issue_time))
+    assert certificate.not_valid_after_utc.timestamp() > issue_time + 365 * DAY_SECONDS
     with check_promise():
         assert (certificate.not_valid_after_utc - certificate.not_valid_before_utc).days <= 825
 

@@ -110,7 +110,7 @@ async def create_network(tmp_path, monkeypatch):
 @pytest.fixture
 def short_timeouts(monkeypatch):
     monkeypatch.setattr(record_log, "_TIMEOUT_SECONDS", 0.3)
-    monkeypatch.setattr(record_log, "_PUBLISHED_READ_TIMEOUT_SECONDS", 0.3)
+    monkeypatch.setattr(record_log, "_READ_ONLY_TIMEOUT_SECONDS", 0.3)
 
 
 async def test_a_batch_takes_one_round_trip_and_a_worker_reads_it_without_etcd(create_network):
@@ -144,6 +144,38 @@ async def test_blends_are_served_while_a_close_cannot_be_confirmed(
     for name in "abw":
         assert await network.followers[name].confirm_state()
         assert network.followers[name].state.round == 1
+
+
+@pytest.mark.parametrize("silent_names", ["", "c"])
+async def test_receipts_are_read_without_writes_unless_a_silent_vote_may_confirm_one(
+    create_network, short_timeouts, silent_names
+):
+    network = await create_network()
+    await network.followers["a"].submit(create_plain_command())
+    await wait_until(lambda: network.followers["c"].log.record.durable_index == 1)
+    network.fail_writes("bc")
+    with pytest.raises(UnavailableError, match="not b, c"):
+        await network.followers["a"].submit(create_plain_command())
+    network.silent_names = silent_names
+    for follower in map(network.followers.get, "abw"):
+        follower.failure = "no majority votes"
+        assert await follower.confirm_state()
+        if silent_names:
+            with pytest.raises(UnavailableError, match="no majority votes"):
+                await follower.synchronize_receipts()
+        else:
+            await follower.synchronize_receipts()
+            assert follower.applied_index == 1
+
+
+async def test_a_node_that_is_cut_off_refuses_a_read_of_receipts_without_waiting(create_network):
+    network = await create_network()
+    network.silent_names = "bc"
+    (follower := network.followers["a"]).failure = "no majority answers"
+    read = asyncio.create_task(follower.synchronize_receipts())
+    await asyncio.sleep(0)
+    with pytest.raises(UnavailableError, match="no majority answers"):
+        read.result()
 
 
 async def test_a_node_that_missed_a_close_applies_it_without_a_write(create_network):

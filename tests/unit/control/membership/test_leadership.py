@@ -17,6 +17,7 @@ from protoblend.control.membership.slow_members import (
     find_slow_latencies,
 )
 from protoblend.protocol.errors import UnavailableError
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.control.state.test_machine import create_address
 
 TIMEOUT_SECONDS = 2.0
@@ -233,6 +234,19 @@ async def test_short_stalls_move_no_leader(start_cluster):
         cluster.flush_seconds = {}
         await cluster.run_for(4)
     assert cluster.elections == []
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="bursty_leader_keeps_leading")
+async def test_a_leader_with_short_stalls_for_five_minutes_is_replaced(start_cluster):
+    """No window of 16 samples has 7 slow ones, although 15% of all samples are slow."""
+    cluster = await start_cluster()
+    for _ in range(50):
+        cluster.flush_seconds = {"a": 0.9}
+        await cluster.run_for(0.9)
+        cluster.flush_seconds = {}
+        await cluster.run_for(5.1)
+    with check_promise():
+        assert cluster.leader != "a"
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -43,7 +43,7 @@ class FrontEnd(Node):
             SiteConfiguration(definition_revision=7) if site_id == "configured" else UNSET
         )
 
-    async def synchronize(self):
+    async def synchronize_receipts(self):
         self.read_count += 1
         return await self.synchronize_blends(False)
 

@@ -10,11 +10,14 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
+from protoblend.node.compute.server import _LIVE_ROUND_NICENESS
+from protoblend.node.frontend.main import _NICENESS
 from protoblend.node.state import front_ends
 from protoblend.node.state.front_ends import FrontEnd, FrontEndPool
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.supervisor import ChildProcess
 from tests.support.cluster import wait_until
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.mark.parametrize(
@@ -116,6 +119,22 @@ def test_many_busy_front_ends_weigh_as_much_as_one_for_each_core(
 ):
     pool, _ = send_statuses(connection_counts)
     assert {each.lower_priority.call_args.args for each in pool._front_ends} == {(expected,)}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="computation_delays_receipts: the kernel's threads leave the front ends a sixth of "
+    "the cores, which they spend on blends",
+)
+def test_a_large_node_leaves_cpu_time_for_uploads_while_it_computes(send_statuses):
+    """Receipts kept up in no run with under 0.3 of a core. See journal/delivery-path.md."""
+    pool, _ = send_statuses([9000] * 24)
+    extra_values = [each.lower_priority.call_args.args[0] for each in pool._front_ends]
+    weight = sum(front_ends._WEIGHT_RATIO ** -(_NICENESS + extra) for extra in extra_values)
+    kernel_weight = 4 * front_ends._WEIGHT_RATIO**-_LIVE_ROUND_NICENESS
+    with check_promise():
+        assert weight / (weight + kernel_weight) > 0.3
 
 
 async def test_the_niceness_of_a_front_end_only_rises():

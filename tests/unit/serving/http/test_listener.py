@@ -13,7 +13,6 @@ import pytest
 from protoblend.serving.http import listener
 from protoblend.serving.http.poller import SocketPoller
 from tests.support.cluster import wait_until
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.fixture
@@ -172,16 +171,23 @@ def test_the_backlog_is_short_only_during_a_lasting_overload():
     assert lengths == [full_length, min(640, full_length), full_length]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="connection_flood_sheds_probes: a handshake precedes the request, so every new "
-    "connection has the same priority",
-)
-async def test_a_flood_of_new_connections_sheds_no_probe(connect_clients, monkeypatch):
-    monkeypatch.setattr(listener, "_MAX_HANDSHAKE_DELAY_SECONDS", 0.01)
-    (probe, *_), accepted = connect_clients(100)
-    time.sleep(0.05)
-    await run_iterations(50)
-    with check_promise():
-        assert probe.getsockname() in [each.getpeername() for each in accepted]
+async def test_a_probe_that_is_shed_in_a_flood_is_served_first_when_it_retries(connect_clients):
+    """Its ClientHello equals a site's. See journal/restart-handshakes.md."""
+    (probe, *_), accepted = connect_clients(40, handshake_seconds=0.005, overload_seconds=0)
+    address = probe.getpeername()
+    time.sleep(1.1)
+    with contextlib.ExitStack() as stack:
+
+        def connect():
+            client = stack.enter_context(socket.create_connection(address, 10))
+            client.sendall(b"ClientHello")
+            return client
+
+        flood = [connect() for _ in range(80)]
+        time.sleep(0.3)
+        await wait_until(lambda: accepted, 10, 0)
+        with pytest.raises(ConnectionResetError):
+            await asyncio.to_thread(probe.recv, 1)
+        retry_address = connect().getsockname()
+        await wait_until(lambda: retry_address in [each.getpeername() for each in accepted], 10, 0)
+        assert flood[0].getsockname() not in [each.getpeername() for each in accepted]

@@ -68,8 +68,7 @@ while True:
     assert (result.returncode, result.stdout) == (-number, b"saved\n")
 
 
-def test_sigterm_reports_a_stalled_save_and_exits_once_it_ends():
-    """A stalled disk cannot be told from a slow one, on which an exit would lose the state."""
+def test_sigterm_reports_a_slow_save_and_exits_once_it_ends():
     script = """
 import signal, sys, time
 from protoblend.site.agent import runner
@@ -92,3 +91,25 @@ while True:
             assert process.returncode == -signal.SIGTERM
         finally:
             process.kill()
+
+
+def test_sigterm_prints_the_counts_and_exits_although_the_save_stalls():
+    script = """
+import signal, threading, time
+from protoblend.site.agent import runner
+class Site:
+    def save_checkpoint(self):
+        threading.Event().wait()
+class Output:
+    def flush_lines(self):
+        print("counts", flush=True)
+runner._SLOW_SAVE_SECONDS, runner._SAVE_TIMEOUT_SECONDS = 0.1, 0.2
+runner.handle_sigterm(Site(), Output())
+signal.raise_signal(signal.SIGTERM)
+while True:
+    time.sleep(0.1)
+"""
+    command = [sys.executable, "-c", script]
+    result = subprocess.run(command, capture_output=True, check=False, timeout=30)
+    assert (result.returncode, result.stdout) == (-signal.SIGTERM, b"counts\n")
+    assert b"the state is not saved after 0.2 s" in result.stderr

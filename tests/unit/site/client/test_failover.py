@@ -162,6 +162,12 @@ def test_every_timeout_is_followed_by_a_growing_backoff(monkeypatch):
     assert results == [(0, 0.4), (1, 0.8), (2, 1.6), (0, 3.2), (1, 6.4), (2, 12.8), (0, 15)]
 
 
+def test_after_hours_of_timeouts_a_site_still_tries_a_node_every_25_seconds(monkeypatch):
+    """Nodes without power time out as a saturated link does, and owe blends 60 s after a start."""
+    results = fail_attempts(monkeypatch, 1000 * [("timeout", 10)])
+    assert {delay_seconds for _, delay_seconds in results[6:]} == {15}
+
+
 def test_shed_handshake_after_an_outage_backs_off_anew_and_stays_with_the_owner(monkeypatch):
     results = fail_attempts(monkeypatch, 15 * [("refused", 0.01)] + 3 * [("reset", 1.1)])
     assert results[12:] == [(0, 0), (1, 0), (2, 3), (0, 2), (0, 2), (0, 2)]

@@ -1,5 +1,7 @@
 """A blend moves a site's own count only as far as the evidence for each class goes."""
 
+import copy
+
 import numpy as np
 import pytest
 
@@ -130,3 +132,19 @@ def test_rows_that_match_higher_classes_give_those_classes_the_full_weight():
         model.apply_blend(create_blend(encoder, ToySite(seed=99).means))
         errors.append(site.compute_mae(model))
     assert errors[0] < 1.05 * errors[1]
+
+
+@pytest.mark.parametrize(("labelled_counts", "max_ratio"), [([3], 1.5), ([3, 4], 3)])
+def test_labels_of_a_narrow_range_do_not_override_the_blend(labelled_counts, max_ratio):
+    """Their slope is noise. The reference is the same site without labels."""
+    maes, counts = [], np.tile([0, 6, 2, 10, 0, 4, 8, 1], 4).repeat(32)
+    for room in (Room("latent", index) for index in range(4)):
+        labels, rows = np.repeat(labelled_counts, 10), room.draw_rows(counts)
+        unlabelled = room.create_unlabelled_model()
+        labelled = copy.copy(unlabelled)
+        labelled.add_samples(room.draw_rows(labels, 0.0), labels)
+        for model in (unlabelled, labelled):
+            model.add_unlabelled_rows(rows)
+            maes.append(compute_mae(model.estimate_counts(rows).counts, counts))
+    unlabelled_mae, labelled_mae = np.reshape(maes, (-1, 2)).mean(axis=0)
+    assert labelled_mae < max_ratio * unlabelled_mae

@@ -1,6 +1,4 @@
-"""The open wrong counts of the README. Other tests assert that each has an honest status."""
-
-from functools import partial
+"""The open wrong counts of the README. test_wrong_counts.py asserts their statuses."""
 
 import numpy as np
 import pytest
@@ -9,12 +7,7 @@ from protoblend.evaluation.metrics import HARM_THRESHOLD
 from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import create_blend
 from tests.unit.site.model.test_whole_days import Room
-from tests.unit.site.model.test_wrong_counts import (
-    compute_mae,
-    create_saturating_rows,
-    create_unlabelled_model,
-    train_model,
-)
+from tests.unit.site.model.test_wrong_counts import compute_mae, train_model
 
 
 def expect_failure(reason):
@@ -37,16 +30,16 @@ def test_peers_in_another_room_harm_no_site_with_few_labels():
         assert max(losses) <= HARM_THRESHOLD
 
 
-@expect_failure("vacant_room_counts_as_occupied")
-def test_vacant_room_without_labels_is_counted_as_empty():
-    generator, mean_counts = np.random.default_rng(0), []
-    for offset in 4 * generator.normal(size=(4, 64)):
-        model = create_unlabelled_model(partial(create_saturating_rows, generator=generator))
-        rows = create_saturating_rows(np.zeros(900), generator, 2, 1.0) + offset
-        model.add_unlabelled_rows(rows[:600])
-        mean_counts.append(model.count_rows(rows[600:]).counts.mean())
+@expect_failure("ok_counts_are_far_off")
+def test_one_percent_of_the_ok_counts_are_far_off_in_a_room_that_is_fuller_than_its_labels():
+    room = Room("motion", 46)
+    labels = room.rng.choice(11, 6, replace=False).repeat(5)
+    counts = room.rng.integers(1, 11, 24).repeat(32)
+    assert counts.max() > labels.max() + 3
+    estimates = train_model(room.draw_rows(labels, 0.0), labels).count_rows(room.draw_rows(counts))
+    errors = np.abs(estimates.counts - counts)[estimates.status == "ok"]
     with check_promise():
-        assert max(mean_counts) < 0.5
+        assert np.sum(errors > 3) <= 0.01 * len(errors)
 
 
 @expect_failure("full_room_is_undercounted")
@@ -71,13 +64,3 @@ def test_adapting_does_not_raise_the_error_with_labels_of_two_counts():
         losses.append(compute_mae(model.predict(rows), counts) - unadapted_mae)
     with check_promise():
         assert max(losses) <= HARM_THRESHOLD
-
-
-@expect_failure("similar_room_is_no_move")
-def test_move_to_a_similar_room_is_reported():
-    generator = np.random.default_rng(0)
-    labels, counts = np.arange(11).repeat(10), generator.integers(0, 11, 64).repeat(16)
-    model = train_model(create_saturating_rows(labels, generator), labels)
-    model.add_unlabelled_rows(create_saturating_rows(counts, generator, offset_seed=2))
-    with check_promise():
-        assert model.is_moved

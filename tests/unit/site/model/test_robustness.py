@@ -101,6 +101,14 @@ def test_counts_stay_within_the_capacity_and_the_known_range():
         model.capacity = 0
 
 
+@pytest.mark.timeout(20)
+@pytest.mark.parametrize("capacity", [5.5, np.nan, np.inf, np.int64(0), "5"])
+def test_a_capacity_of_another_type_is_refused_at_once(capacity):
+    model = ToySite().train(10, ALL_CLASSES[:2])
+    with pytest.raises(ValueError, match="expected an integer of 1 or more"):
+        model.capacity = capacity
+
+
 def test_interval_covers_most_rows_and_is_narrow():
     site = ToySite()
     site.means /= 1.5
@@ -229,5 +237,6 @@ def test_blend_of_an_identical_room_helps_and_a_copy_of_the_samples_costs_little
         errors.append([np.abs(item.predict(rows) - counts).mean() for item in models])
     alone_error, identical_error, copy_error = np.mean(errors, axis=0)
     assert identical_error < 0.99 * min(alone_error, copy_error)
-    assert copy_error < 1.03 * alone_error
-    assert all(row[2] < 1.1 * row[0] for row in errors)
+    # Other seeds and masks give ratios of up to 1.045, and of up to 1.147 for one room.
+    assert copy_error < 1.05 * alone_error
+    assert all(row[2] < 1.15 * row[0] for row in errors)

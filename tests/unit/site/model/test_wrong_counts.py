@@ -1,6 +1,7 @@
 """Rooms in which a count must be right, or else have a status or an interval that says so."""
 
 import copy
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -125,6 +126,26 @@ def test_interval_of_a_vacant_room_without_labels_includes_zero():
     assert missed_share < 0.3
 
 
+def test_vacant_room_without_labels_has_the_rows_of_an_occupied_room_with_another_offset():
+    """A site does not know its offset from its peers, so no rule gets both histories right."""
+    generator, likeliest_counts = np.random.default_rng(0), []
+    draw_rows = partial(create_saturating_rows, generator=np.random.default_rng(1))
+    means = np.array([draw_rows(np.full(2000, count)).mean(axis=0) for count in range(11)])
+    for offset in 4 * generator.normal(size=(4, 64)):
+        model = create_unlabelled_model(partial(create_saturating_rows, generator=generator))
+        rows = create_saturating_rows(np.zeros(900), generator, 2, 1.0) + offset
+        # A steady count with its one of `offsets` has the same mean row. Offsets are normal, so the
+        # smallest is the likeliest.
+        offsets = rows.mean(axis=0) - means
+        likeliest_counts.append(np.linalg.norm(offsets, axis=1).argmin())
+        model.add_unlabelled_rows(rows[:600])
+        estimates = model.count_rows(rows[600:])
+        assert set(estimates.status) <= {"uncalibrated", "out_of_range"}
+        assert estimates.low.max() == 0
+        assert estimates.high.min() >= likeliest_counts[-1]
+    assert max(likeliest_counts) > 3
+
+
 def test_interval_of_a_full_room_without_labels_covers_a_crowd_that_is_quiet_at_times():
     generator = np.random.default_rng(0)
     model = create_unlabelled_model(lambda counts: create_saturating_rows(counts, generator))
@@ -171,6 +192,7 @@ def test_counts_after_a_move_to_a_similar_room_are_right_or_marked(seed):
     estimates = model.count_rows(create_saturating_rows(counts, generator, offset_seed=2))
     assert np.abs(estimates.counts - counts)[estimates.status == "ok"].max(initial=0) <= 1
     assert np.mean((estimates.low <= counts) & (counts <= estimates.high)) > 0.9
+    assert not model.is_moved
 
 
 def test_mostly_empty_room_without_its_label_is_no_move():

@@ -100,7 +100,8 @@ def adapt_to_rows(
     del residuals
     drift = _UNKNOWN_DRIFT
     # The offsets of a site without labels are from its peers' curve, and are no drift.
-    if curve.label_deficit < 1 and len(offsets := _compute_offsets(sample, curve, posteriors)):
+    can_measure_drift = curve.label_deficit < 1 and scatter.row_count > 0
+    if can_measure_drift and len(offsets := _compute_offsets(sample, curve, posteriors)):
         variances = estimate_drift(scatter, offsets, site.scaler.compute_gain_directions())
         scatter, drift = (
             add_drift(scatter, parameters.drift_weight * variances),

@@ -38,6 +38,8 @@ _MIN_CLASS_DISTANCE = 2.0
 _MAX_SESSION_VARIANCE = 2.5
 # The smooth curve is a parabola from this many groups, and else a line.
 _MIN_PARABOLA_GROUP_COUNT = 8
+# In counts. The slope of labels that span less is mostly noise, and must not override a blend's.
+_MIN_SLOPE_SPAN = 4
 # A blend is ignored if its classes are this many standard deviations of the site's rows apart.
 _MAX_BLEND_SPREAD = 1e3
 # The latest blend wins a near tie: in nats for each dimension, or without samples, in support.
@@ -215,7 +217,7 @@ class ScaledSite:
         The calibration averages over all dimensions, so it can take a signal in a few for noise.
         """
         own = self._own.select(self._own.labels < len(means))
-        if len(np.unique(own.labels)) < 2:
+        if not len(own.labels) or np.ptp(own.labels) < (_MIN_SLOPE_SPAN if self.blend else 1):
             return means
         positions = CLASS_POSITIONS[: len(means)] - CLASS_POSITIONS[own.labels].mean()
         weights = positions[own.labels] / np.square(positions[own.labels]).sum()

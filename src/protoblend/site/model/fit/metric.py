@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 from protoblend.site.arrays import Floats, Rows
 from protoblend.site.model.parameters import Parameters
 
+_Matrix = NDArray[np.float32]
+
 # A feature's noise variance is shrunk toward the mean of all, but at most toward this share of its
 # total variance. That prior has the weight of this many rows.
 _PRIOR_VARIANCE, _PRIOR_ROW_COUNT = 0.1, 1.0
@@ -22,7 +24,7 @@ class Scatter(NamedTuple):
     """A sum of outer products of noise rows, and the number of rows that it stands for."""
 
     # Its rounding errors are far below the loading.
-    matrix: NDArray[np.float32]
+    matrix: _Matrix
     row_count: float
 
     def add_rows(self, rows: Rows, weight: float) -> "Scatter":
@@ -41,7 +43,7 @@ class Metric(NamedTuple):
     `(1 + loading) * L - mean_errors.T @ mean_errors - loading * diag(variances)`.
     """
 
-    whitening: Floats
+    whitening: _Matrix
     loading: float
     variances: Floats
     mean_errors: Floats
@@ -50,11 +52,12 @@ class Metric(NamedTuple):
 
     def whiten_noise(self, rows: Floats) -> Floats:
         """Return `rows` in whitened coordinates, scaled so that noise has a mean variance of 1."""
-        return np.asarray(rows @ self.whitening / np.sqrt(self.noise_level))
+        whitened = rows.astype(np.float32) @ self.whitening
+        return np.asarray(whitened / np.sqrt(self.noise_level), np.float64)
 
     def compute_discriminants(self, means: Floats) -> Floats:
         """Return the vectors whose dot products with a row are its inner products with `means`."""
-        return np.asarray(means @ self.whitening @ self.whitening.T)
+        return np.asarray(means.astype(np.float32) @ self.whitening @ self.whitening.T, np.float64)
 
     def compute_noise_variances(self, vectors: Floats, loaded_variances: Floats | float) -> Floats:
         """Return the variance of the noise along `vectors`, given that under L."""
@@ -86,17 +89,31 @@ def estimate_metric(
     variances = np.maximum(
         (diagonal + prior_variance * _PRIOR_ROW_COUNT) / row_count, min_variances
     )
-    loaded = row_count * mean_errors.T @ mean_errors
-    loaded += scatter.matrix
+    # The loading bounds the condition number, so float32 suffices. `mean_errors` can exceed the
+    # noise by any factor, so they are added after the factorization.
+    loaded = scatter.matrix * np.float32(1 / ((1 + loading) * row_count))
     del scatter
-    loaded.flat[:: dimension + 1] += (1 + loading) * row_count * variances - diagonal
-    loaded *= 1 / ((1 + loading) * row_count)
+    np.fill_diagonal(loaded, variances)
     inverse = _invert_cholesky_factor(loaded)
-    metric = Metric(inverse.T, loading, variances, mean_errors, 1.0)
-    return metric._replace(noise_level=float(metric.compute_noise_variances(inverse, 1.0).mean()))
+    error_shares = _add_covariance(inverse, mean_errors / np.sqrt(1 + loading))
+    added = loading * variances @ np.einsum("ij,ij->j", inverse, inverse)
+    added += (1 + loading) * error_shares.sum()
+    return Metric(inverse.T, loading, variances, mean_errors, 1 + loading - added / dimension)
 
 
-def _invert_cholesky_factor(matrix: Floats) -> Floats:
+def _add_covariance(inverse: _Matrix, errors: Floats) -> Floats:
+    """Change `inverse` in place, so that it whitens its covariance plus `errors.T @ errors`.
+
+    Return the share of the new variance that `errors` have along each of their principal axes.
+    """
+    whitened = (errors.astype(np.float32) @ inverse.T).astype(np.float64)
+    _, sizes, axes = np.linalg.svd(whitened, full_matrices=False)
+    factors = 1 / np.hypot(1, sizes)
+    inverse -= (axes.T * (1 - factors)).astype(np.float32) @ (axes.astype(np.float32) @ inverse)
+    return np.asarray(1 - factors**2)
+
+
+def _invert_cholesky_factor(matrix: _Matrix) -> _Matrix:
     """Replace `matrix` by the inverse of its lower Cholesky factor, by blocks."""
     if len(matrix) <= _MIN_RECURSION_ORDER:
         matrix[:] = np.linalg.inv(np.linalg.cholesky(matrix))
