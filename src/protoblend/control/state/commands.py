@@ -31,8 +31,10 @@ from protoblend.protocol.spaces import SpaceDefinition
 FEATURE_LEVEL_0_3_1 = 4
 # The feature level that release 0.4.0 introduced.
 FEATURE_LEVEL_0_4_0 = 5
+# The feature level that release 0.4.1 introduced.
+FEATURE_LEVEL_0_4_1 = 6
 # The newest feature level that this release supports.
-FEATURE_LEVEL = FEATURE_LEVEL_0_4_0
+FEATURE_LEVEL = FEATURE_LEVEL_0_4_1
 NEWEST_VERSIONS = Versions(FEATURE_LEVEL, NEWEST_ALGORITHM_VERSION)
 # A `ChangeSettings` pins or unpins the algorithm version by the prefix of its `request_id`.
 PIN_REQUEST_PREFIX = b"pin-algorithm:"
