@@ -36,6 +36,7 @@ PORTS = {
     "0.2.0": {"replicated": [11116, 11120, 11124], "embedded": [11128]},
     "0.3.0": {"replicated": [11132, 11136, 11140], "embedded": [11144]},
     "0.3.1": {"replicated": [11148, 11152, 11156], "embedded": [11160]},
+    "0.4.0": {"replicated": [11164, 11168, 11172], "embedded": [11176]},
 }
 FEATURE_COUNT = 12
 # Each agent's labelled counts, and its encoder file.

@@ -131,7 +131,7 @@ def test_export_gives_the_same_blend_bytes(directory, strategy):
     assert run_cli_json("rounds", "verify", path)["checked_site_count"] == 6
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", list(RELEASED_COMMITS)[1:])
 def test_round_of_agents_gives_the_same_blend_bytes(tmp_path, release):
     with tarfile.open(released_files.get_archive_path(release)) as archive:
         archive.extract("./agents.zip", tmp_path, filter="data")

@@ -35,7 +35,13 @@ def test_file_keeps_its_samples_blend_and_rows(version, tmp_path):
     prototypes = subprocess.check_output(command, env=create_released_environment(version))
     model = SiteModel.load(tmp_path / "model")
     upload = model.build_upload()
-    assert upload.prototypes == prototypes
+    if version == "0.4.0":
+        # Its mask had no secret, so the model masks the same samples anew, and only once.
+        model.save(tmp_path / "upgraded")
+        assert SiteModel.load(tmp_path / "upgraded").build_upload() == upload
+        np.testing.assert_array_equal(model.get_samples()[0], features.astype(np.float32))
+    else:
+        assert upload.prototypes == prototypes
     assert upload.unlabelled_count >= 256
     assert model.add_samples(features, labels) == 0
     rows, labels = site.draw(600)

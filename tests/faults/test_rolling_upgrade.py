@@ -1,4 +1,4 @@
-"""Every node goes from 0.3.1 to this version while sites of both keep running."""
+"""Every node goes from 0.3.1 or 0.4.0 to this version while sites of both keep running."""
 
 import asyncio
 import contextlib
@@ -24,8 +24,7 @@ from tests.support.faults.scenarios import create_matrix
 from tests.support.released import create_released_environment
 
 SEQUENCES = itertools.count()
-PREVIOUS_RELEASE = "0.3.1"
-RELEASED_VERSIONS = {"0.2.0": Versions(2, 2), PREVIOUS_RELEASE: Versions(4, 4)}
+RELEASED_VERSIONS = {"0.2.0": Versions(2, 2), "0.3.1": Versions(4, 4), "0.4.0": Versions(5, 5)}
 # Prints a line once the sites run, and ends them at the end of its input.
 RELEASED_DRIVER = """
 import asyncio, pathlib, sys
@@ -81,11 +80,18 @@ async def assert_deltas_are_accepted(cluster, urls):
 
 
 @pytest.mark.parametrize(
-    ("stop", "worker_order"),
-    create_matrix(["stop", "kill"], ["first", "last"], quick=["stop-last", "kill-first"]),
+    ("release", "stop", "worker_order"),
+    create_matrix(
+        ["0.3.1", "0.4.0"],
+        ["stop", "kill"],
+        ["first", "last"],
+        quick=["0.3.1-stop-last", "0.3.1-kill-first", "0.4.0-kill-last"],
+    ),
 )
-async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop, worker_order):
-    directory, environment = tmp_path / "cluster", create_released_environment(PREVIOUS_RELEASE)
+async def test_an_upgrade_loses_nothing_and_fails_no_round(
+    tmp_path, seed, release, stop, worker_order
+):
+    directory, environment = tmp_path / "cluster", create_released_environment(release)
     histories = [directory / "history", tmp_path / "released-history"]
     nodes = plan_cluster([None] * 3, [None]).nodes
     hosts = [f"--host={node.host}:{node.port}" for node in nodes[:3]]
@@ -108,7 +114,7 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop,
                 await load.wait_for_full_round()
                 for name in names:
                     versions = await admin.get_versions()
-                    assert versions.current == RELEASED_VERSIONS[PREVIOUS_RELEASE]
+                    assert versions.current == RELEASED_VERSIONS[release]
                     await load.wait_for_moment("before-close")
                     await (cluster.stop_nodes if stop == "stop" else cluster.kill_nodes)(name)
                     cluster.start_nodes(name)

@@ -9,7 +9,13 @@ import sys
 import tarfile
 from pathlib import Path
 
-RELEASED_COMMITS = {"0.1.0": "7f70cfb", "0.2.0": "c976f8a", "0.3.0": "43b5fc9", "0.3.1": "a183d6f6"}
+RELEASED_COMMITS = {
+    "0.1.0": "7f70cfb",
+    "0.2.0": "c976f8a",
+    "0.3.0": "43b5fc9",
+    "0.3.1": "a183d6f6",
+    "0.4.0": "fa35f7f7",
+}
 ROOT = Path(__file__).parents[2]
 
 

@@ -20,6 +20,7 @@ from protoblend.site.model.shared_mean import SharedMean
 from protoblend.site.model.unlabelled import UnlabelledRows, create_row_dtype
 from protoblend.site.samples.block_log import validate_entries
 from protoblend.site.samples.label_log import LabelLog, LogChunk
+from protoblend.site.samples.masking import get_default_secret
 from protoblend.site.samples.store import RowRun, SampleStore, create_sample_dtype
 from protoblend.site.samples.upgrade import (
     create_released_dtype,
@@ -238,7 +239,9 @@ def _import_window(arrays: Arrays, feature_count: int) -> SampleStore:
         raise ValueError("the samples have invalid labels")
     added_count, correction_count, *run = lengths[3:]
     logs = LabelLog().append_entries(entries), LabelLog().append_entries(block_entries)
-    counts, secret = (added_count, correction_count), arrays["mask_secret"].tobytes()
+    # Version 0.4.0 stored no secret.
+    secret = arrays["mask_secret"].tobytes() if "mask_secret" in arrays else get_default_secret()
+    counts = added_count, correction_count
     return SampleStore(samples, *logs, vacancies, *counts, RowRun(*run), secret)
 
 
