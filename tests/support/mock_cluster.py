@@ -143,9 +143,18 @@ class MockCluster:
     def count_requests(self, method, path_part=""):
         return sum(node.count_requests(method, path_part) for node in self.nodes)
 
-    def schedule_close(self, delay_seconds):
+    def schedule_close(self, delay_seconds, *, is_repeated=False):
+        """A round without an upload is extended, so a site on a busy machine cannot miss it."""
+
+        def close_or_extend():
+            has_upload = self._get_highest_sequence(self.round) is not None
+            if has_upload:
+                self.close_round()
+            if is_repeated or not has_upload:
+                self.schedule_close(delay_seconds, is_repeated=is_repeated)
+
         self.close_time = time.monotonic() + delay_seconds
-        asyncio.get_running_loop().call_later(delay_seconds, self.close_round)
+        asyncio.get_running_loop().call_later(delay_seconds, close_or_extend)
 
     def close_round(self):
         self.round += 1

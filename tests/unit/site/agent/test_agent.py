@@ -202,7 +202,7 @@ async def test_silent_sensor_has_the_status_no_data_until_its_next_row(cluster, 
         assert (record["row"], record["count"], record["status"]) == (None, None, "no_data")
         await wait_until(lambda: cluster.uploads)
         cluster.close_round()
-        cluster.schedule_close(1)
+        cluster.schedule_close(1, is_repeated=True)
         await wait_until(lambda: get_statuses() == {"no_data"})
         await process.communicate(b",2,-2\n")
     assert "no_data" not in get_statuses()
@@ -211,7 +211,7 @@ async def test_silent_sensor_has_the_status_no_data_until_its_next_row(cluster, 
 async def test_sensor_without_a_header_is_silent_in_the_uploads(cluster, run_agent, arguments):
     await run_agent(HEADER + LABELLED_ROWS)
     cluster.close_round()
-    cluster.schedule_close(3)
+    cluster.schedule_close(3, is_repeated=True)
     async with start_agent([*arguments, "--format", "jsonl", "--no-data-after", "1"]) as process:
         await wait_until(lambda: "no_data" in get_latest_upload(cluster).tags.values())
         output, _ = await process.communicate(f"{HEADER},2,-2\n".encode())
