@@ -21,6 +21,7 @@ import httptools
 from protoblend.protocol.errors import UnavailableError
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.tls import start_tls_client
 
 # An asyncio protocol with a `close` method.
 _Protocol = TypeVar("_Protocol", bound=Any)
@@ -192,19 +193,16 @@ class HttpClient:
         async def connect_to_address(address: str) -> None:
             try:
                 async with asyncio.timeout_at(deadline):
-                    _, connection = await loop.create_connection(
+                    connection = await start_tls_client(
+                        await _connect_socket(address, endpoint.port, preamble),
                         create_protocol,
-                        # On a timeout, aiofastnet closes a socket that it has created, while the
-                        # transport still uses it.
-                        # See journal/bugs/bug-node-ends-without-message.md.
-                        sock=await _connect_socket(address, endpoint.port, preamble),
-                        ssl=self._context,
-                        server_hostname=endpoint.server_name.rstrip("."),
-                        # This timer keeps an abandoned handshake in memory, by default for 60 s.
-                        ssl_handshake_timeout=timeout_seconds + 1,
+                        self._context,
+                        endpoint.server_name.rstrip("."),
+                        # This timer keeps an abandoned handshake in memory.
+                        timeout_seconds + 1,
                     )
             except OSError as error:
-                raise UnavailableError(type(error).__name__) from None
+                raise _create_connection_error(error) from None
             connections.append(connection)
             if not is_awaited:
                 connection.close()
@@ -215,7 +213,7 @@ class HttpClient:
             await call_hedged(connect_to_address, addresses, _CONNECT_HEDGE_DELAY_SECONDS)
             return connections.pop()
         except OSError as error:
-            raise UnavailableError(type(error).__name__) from None
+            raise _create_connection_error(error) from None
         finally:
             is_awaited = False
             for connection in connections:
@@ -230,6 +228,11 @@ class HttpClient:
                 return lookup
         self._lookups[host] = now + _ADDRESS_CACHE_SECONDS, spawn_task(_resolve_host(host))
         return self._lookups[host][1]
+
+
+def _create_connection_error(error: OSError) -> UnavailableError:
+    """A timeout has no message."""
+    return UnavailableError(f"{type(error).__name__}: {error}".removesuffix(": "))
 
 
 async def _connect_socket(address: str, port: int, preamble: bytes) -> socket.socket:

@@ -16,10 +16,12 @@ class Injector:
         self._control_path = directory / "control.json"
         self._event_directory = directory / "events"
         self._event_directory.mkdir(parents=True)
+        (temporary_directory := directory / "tmp").mkdir()
         search_path = [str(_INJECTION_DIRECTORY), os.environ.get("PYTHONPATH")]
         self.environment = {
             "PYTHONPATH": os.pathsep.join(filter(None, search_path)),
             "OPENBLAS_NUM_THREADS": "1",
+            "TMPDIR": str(temporary_directory),
             "FAULT_CONTROL_PATH": str(self._control_path),
             "FAULT_EVENT_DIRECTORY": str(self._event_directory),
         }

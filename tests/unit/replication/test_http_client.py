@@ -6,6 +6,7 @@ import gc
 import random
 import socket
 import ssl
+import tempfile
 import threading
 import weakref
 from types import SimpleNamespace
@@ -15,10 +16,13 @@ import aiofastnet
 import pytest
 import uvloop
 
+from protoblend.config.node import load_node_bundle
+from protoblend.config.tls import NodeTls
 from protoblend.protocol.errors import UnavailableError
 from protoblend.replication import http_client
 from protoblend.runtime.tasks import spawn_task
-from tests.support.cluster import wait_until
+from protoblend.serving.http.listener import serve_protocol
+from tests.support.cluster import create_test_cluster, wait_until
 from tests.support.mock_cluster import write_server_certificates
 
 RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
@@ -190,6 +194,35 @@ async def test_a_connection_does_not_delay_small_writes(script):
     ((connection,),) = script.client._idle_connections.values()
     tcp_socket = connection._transport.get_extra_info("socket")
     assert tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
+
+
+def test_a_mutual_handshake_needs_no_temporary_file(tmp_path, monkeypatch):
+    class Responder(asyncio.Protocol):
+        def connection_made(self, transport):
+            self.transport = transport
+
+        def data_received(self, data):
+            assert self.transport.get_extra_info("peercert")["subjectAltName"]
+            self.transport.write(RESPONSE)
+
+    async def send_request():
+        tls = NodeTls(load_node_bundle(local.cluster.get_bundle_directory("node1")))
+        server = socket.create_server(("127.0.0.1", 0))
+        with contextlib.closing(serve_protocol(server, Responder, tls.node_server)):
+            async with http_client.HttpClient(tls.node_client, lambda: tls.generation) as client:
+                url = f"https://127.0.0.1:{server.getsockname()[1]}/"
+                return await client.send_request(url, None, 20)
+
+    local = create_test_cluster(tmp_path, 3)
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "absent"))
+    with asyncio.Runner(loop_factory=lambda: aiofastnet.patch_loop(uvloop.new_event_loop())) as run:
+        assert run.run(send_request()) == (200, b"ok")
+
+
+async def test_a_failed_connection_names_its_cause(script):
+    script.server_name = "other.invalid"
+    with pytest.raises(UnavailableError, match=r"not valid for 'other\.invalid'"):
+        await script.client.send_request(script.url, None, 20)
 
 
 def test_blocked_lookups_do_not_delay_that_of_another_host(monkeypatch):

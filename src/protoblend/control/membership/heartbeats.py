@@ -3,6 +3,7 @@
 They give liveness, the other nodes' clocks and the guard's evidence, and need no agreement.
 """
 
+import logging
 import math
 import time
 from collections.abc import Callable, Collection, Iterable
@@ -14,9 +15,12 @@ import msgspec
 from protoblend.control.membership.disk.guard import DiskReport
 from protoblend.control.membership.slow_members import find_confirmed_slow_names
 from protoblend.protocol.admin import NodeAddress, Versions
+from protoblend.protocol.errors import ProblemError
 from protoblend.replication.node_client import NodeClient
 from protoblend.replication.voters import get_majority_size
 from protoblend.runtime.tasks import spawn_task
+
+logger = logging.getLogger(__name__)
 
 HEARTBEAT_INTERVAL_SECONDS = 0.4
 LIVENESS_TIMEOUT_SECONDS = 2.0
@@ -73,6 +77,8 @@ class RemoteNode:
     answer_time: float = float("-inf")
     heartbeat: Heartbeat | None = None
     is_exchanging: bool = False
+    # Why the last heartbeat failed, or None if it was answered.
+    failure: str | None = None
 
     @property
     def is_live(self) -> bool:
@@ -273,5 +279,10 @@ class FailureDetector:
                 node.heartbeat = heartbeat
                 node.request_time, node.response_time = request_time, time.monotonic()
                 self._discover_nodes(heartbeat.live_nodes)
+            node.failure = None
+        except ProblemError as error:
+            if error.detail != node.failure:
+                logger.info("a heartbeat failed: %s", error.detail)
+            node.failure = error.detail
         finally:
             node.is_exchanging = False

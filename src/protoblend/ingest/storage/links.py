@@ -10,7 +10,6 @@ import functools
 import socket
 from collections.abc import Awaitable, Callable
 
-import aiofastnet
 import msgspec
 
 from protoblend.config.tls import NodeTls
@@ -20,12 +19,11 @@ from protoblend.replication.disk import StoreRequest, StoreResponse
 from protoblend.replication.http_client import Endpoint, HttpClient
 from protoblend.replication.quorum import WRITE_TIMEOUT_SECONDS
 from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.tls import start_tls_server
 from protoblend.serving.ipc.rpc import RpcChannel
 
 # The version of the link's messages. A TLS connection starts with 0x16.
 PREAMBLE = b"\x01"
-_HANDSHAKE_TIMEOUT_SECONDS = 20.0
-_BUFFER_SIZE_BYTES = 256 << 10
 _KEEPALIVE_SECONDS = 60
 
 
@@ -71,14 +69,7 @@ class LinkServer:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_SECONDS)
         channel = RpcChannel("the caller", LinkRequest, answer_request)
-        await aiofastnet.connect_accepted_socket(
-            asyncio.get_running_loop(),
-            lambda: channel,
-            connection,
-            ssl=self._tls.node_server,
-            ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
-            ssl_incoming_bio_size=_BUFFER_SIZE_BYTES,
-        )
+        await start_tls_server(connection, lambda: channel, self._tls.node_server)
 
 
 class LinkClient:

@@ -34,7 +34,6 @@ from protoblend.routes.spaces import SpaceRoutes
 from protoblend.serving.access.node_keys import create_caller_check
 from protoblend.serving.http.listener import bind_socket, choose_listen_host, serve_protocol
 
-_NODE_BUFFER_SIZE_BYTES = 256 << 10
 _API_BACKLOG = 1024
 _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 
@@ -70,9 +69,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
     host = await choose_listen_host(config)
     node_socket = await bind_socket(host, config.node.peer_port)
     storage = replication.storage
-    serve_protocol(
-        node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES, storage.divert_connection
-    )
+    serve_protocol(node_socket, server, tls.node_server, storage.divert_connection)
 
     async def reload_child_keys() -> None:
         await asyncio.gather(storage.reload_keys(), node.sites.front_ends.reload_key_pair())

@@ -24,6 +24,7 @@ import aiofastnet
 from protoblend.config.node import ConfigError, NodeConfig
 from protoblend.protocol.limits import MIN_SHED_DELAY_SECONDS
 from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.tls import start_tls_server
 from protoblend.serving.http.handshake_queue import HandshakeQueue
 from protoblend.serving.http.poller import SocketPoller
 from protoblend.serving.http.tcp_info import ESTABLISHED, TICK_SECONDS, read_tcp_info
@@ -56,7 +57,6 @@ _MAX_HANDSHAKE_DELAY_SECONDS = 8.0
 _DEFERRED_RETRY_SECONDS = 0.01
 # Deferred connections leave this many descriptors to the others.
 _UNDEFERRED_FILE_COUNT = 512
-_HANDSHAKE_TIMEOUT_SECONDS = 20.0
 _DEFER_ACCEPT_SECONDS = 3
 _RETRY_SECONDS = 0.5
 # Descriptors that stay free for files and for connections to other processes.
@@ -118,28 +118,18 @@ def serve_protocol(
     server: socket.socket,
     create_protocol: Callable[[], asyncio.Protocol],
     context: ssl.SSLContext | None = None,
-    buffer_size_bytes: int | None = None,
     divert_connection: Callable[[socket.socket], bool] = lambda connection: False,
 ) -> "Listener":
-    """Serve a few busy connections, with TLS buffers of `buffer_size_bytes` in each direction.
-
-    `divert_connection` returns whether it has taken a new connection.
-    """
+    """Serve a few busy connections. `divert_connection` returns whether it has taken a new one."""
 
     def start_connection(connection: socket.socket) -> None:
         if divert_connection(connection):
             return
-        spawn_task(
-            aiofastnet.connect_accepted_socket(
-                asyncio.get_running_loop(),
-                create_protocol,
-                connection,
-                ssl=context,
-                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS if context else None,
-                ssl_incoming_bio_size=buffer_size_bytes,
-                ssl_outgoing_bio_size=buffer_size_bytes,
-            )
-        )
+        if context is None:
+            loop = asyncio.get_running_loop()
+            spawn_task(aiofastnet.connect_accepted_socket(loop, create_protocol, connection))
+        else:
+            spawn_task(start_tls_server(connection, create_protocol, context))
 
     return Listener(server, start_connection, SocketPoller(), uses_tls=context is not None)
 

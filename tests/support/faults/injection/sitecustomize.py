@@ -11,6 +11,7 @@ import os
 import shutil
 import sqlite3
 import ssl
+import sys
 import threading
 import time
 from pathlib import Path
@@ -18,6 +19,7 @@ from pathlib import Path
 _POLL_INTERVAL_SECONDS = 0.02
 _control_path = Path(os.environ["FAULT_CONTROL_PATH"])
 _event_directory = Path(os.environ["FAULT_EVENT_DIRECTORY"])
+_temporary_directory = os.environ["TMPDIR"]
 _faults = json.loads(_control_path.read_text())
 _synced_sizes = {}
 # A slow disk serves one read at a time.
@@ -39,6 +41,25 @@ def _poll_control_file():
         _faults = json.loads(_control_path.read_text())
 
 
+def _raise_error(error_name):
+    if error_name:
+        error_number = getattr(errno, error_name)
+        raise OSError(error_number, os.strerror(error_number))
+
+
+def _fail_file_access(event, arguments):
+    """The temporary directory shares the faults of the data directory, as on one partition."""
+    if not _faults or event not in ("open", "os.listdir", "os.scandir"):
+        return
+    path = f"{arguments[0]}/"
+    if path.startswith(_temporary_directory):
+        while trigger_fault("fsync_stall"):
+            time.sleep(_POLL_INTERVAL_SECONDS)
+        _raise_error(trigger_fault("write_error") or trigger_fault("access_error"))
+    elif "/data/" in path and "site-packages" not in path:
+        _raise_error(trigger_fault("access_error"))
+
+
 def _wrap_sync(sync):
     def sync_with_faults(descriptor):
         time.sleep(trigger_fault("fsync_delay_seconds") or 0)
@@ -56,8 +77,7 @@ def _wrap_sync(sync):
             # Linux discards the dirty pages after a failed fsync.
             if is_segment and path.exists():
                 os.truncate(path, _synced_sizes.get(path, path.stat().st_size))
-            error_number = getattr(errno, error_name)
-            raise OSError(error_number, os.strerror(error_number))
+            _raise_error(error_name)
         sync(descriptor)
         if is_segment:
             _synced_sizes[path] = os.fstat(descriptor).st_size
@@ -102,6 +122,7 @@ def _wrap_socket(*arguments, wrap_socket=ssl.SSLContext.wrap_socket, **options):
 ssl.SSLContext.wrap_socket = _wrap_socket
 os.fsync, os.fdatasync = _wrap_sync(os.fsync), _wrap_sync(os.fdatasync)
 os.pread = _read_at_offset
+sys.addaudithook(_fail_file_access)
 sqlite3.connect = _connect_database
 shutil.disk_usage = _get_disk_usage
 time.time = _get_time

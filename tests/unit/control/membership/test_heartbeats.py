@@ -24,3 +24,15 @@ async def test_only_the_time_since_the_last_answer_decides_liveness(
     assert detector.list_live_nodes() == [other]
     clock.seconds += elapsed_seconds
     assert bool(detector.list_live_nodes()) == is_live
+
+
+async def test_each_new_cause_of_a_failed_heartbeat_is_logged_once(caplog):
+    caplog.set_level("INFO")
+    own, other = (NodeAddress(name=name, host=name, port=1, peer_port=2) for name in "ab")
+    client, causes = AsyncMock(), ["refused", "refused", "expired certificate"]
+    client.call.side_effect = map(UnavailableError, causes)
+    detector = heartbeats.FailureDetector(own, client, Mock(), lambda: [own, other])
+    for _ in causes:
+        await detector.send_heartbeats()
+        await asyncio.sleep(0)
+    assert caplog.messages == [f"a heartbeat failed: {cause}" for cause in causes[1:]]
