@@ -117,18 +117,19 @@ class RoundClock:
         return time.monotonic() + record.closes_at - self._heartbeats.get_cluster_time()
 
     def _create_deadline_shift(self) -> ShiftDeadline | None:
-        """Keep `closes_at` at the wall time at which a majority's timers expire, for a reboot.
+        """Keep `closes_at` at the wall time at which a majority's timers expire.
+
+        A reboot needs it, and so does the next deadline, which follows from it and `closed_at`.
 
         A countdown names the `closes_at` that its node had applied. So it is newer than the last
         shift, and cannot undo that with a clock reading from before the step.
         """
         state, majority_size = self._follower.state, self._heartbeats.get_majority_size()
         record = state.open_round.record
-        is_far = self.get_seconds_until_close() > _CLOCK_TOLERANCE_SECONDS
         countdowns = self._heartbeats.list_round_countdowns(record.closes_at)
         times = sorted(item.unix_expiry_time for item in countdowns if item)
         has_level = state.feature_level >= ShiftDeadline.feature_level
-        if not (is_far and has_level) or len(times) < majority_size:
+        if not has_level or len(times) < majority_size:
             return None
         # A majority's times are at least the first, and a majority's are at most the second.
         lower_time, upper_time = times[-majority_size], times[majority_size - 1]
@@ -167,12 +168,14 @@ class RoundClock:
         if self._timer is not None and self._timer != self._saved_timer:
             self._save_timer(self._timer)
             self._saved_timer = self._timer
-        if (shift := self._create_deadline_shift()) is not None:
-            await self._follower.submit(shift)
         if not self._is_due():
             seconds = self.get_seconds_until_close() or _MAX_WAIT_SECONDS
             await self._follower.round_signal.wait(min(seconds, _MAX_WAIT_SECONDS))
-        if self._follower.state.is_deadline_confirmed and self._is_due():
+        if not self._follower.state.is_deadline_confirmed:
+            return
+        if (shift := self._create_deadline_shift()) is not None:
+            await self._follower.submit(shift)
+        elif self._is_due():
             record, heartbeats = self._follower.state.open_round.record, self._heartbeats
             # Later deadlines move back only if a majority of clocks requires it.
             due_time = min(record.closes_at, heartbeats.get_cluster_time(is_upper_bound=True))

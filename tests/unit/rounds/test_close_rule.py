@@ -245,6 +245,20 @@ async def test_a_step_moves_no_close_and_closes_at_follows_a_majority(
     assert await cluster.run_until_close() == 600
 
 
+@pytest.mark.parametrize("offset_seconds", [-400, 400])
+@pytest.mark.parametrize("step_seconds", [596, 599, 600])
+@pytest.mark.parametrize("names", ["a", "abc"])
+async def test_a_step_just_before_a_close_keeps_the_next_round_whole(
+    create_cluster, names, step_seconds, offset_seconds
+):
+    cluster = create_cluster(names)
+    await cluster.run_until(step_seconds)
+    cluster.set_wall_offset(names, offset_seconds)
+    # In the last heartbeat interval, the shift costs one more.
+    assert 600 <= await cluster.run_until_close() <= 601
+    assert await cluster.run_until_close() == 1200
+
+
 @pytest.mark.parametrize("is_reboot", [False, True])
 @pytest.mark.parametrize("is_corrected", [False, True])
 async def test_a_full_restart_after_a_step_keeps_the_deadline(
