@@ -50,10 +50,16 @@ On fa35f7f7, with two workers, 4 of 6,233 tests failed in 131 minutes. The first
 
 | Test | Symptom |
 |---|---|
-| `test_no_optional_connection_is_opened_soon_after_a_shed_handshake` | Its upload missed a mock round of 0.5 s. Every test that calls `run_round` has that race, and it remains |
+| `test_no_optional_connection_is_opened_soon_after_a_shed_handshake` | Its upload missed a mock round of 0.5 s. Every test that calls `run_round` had [that race](#short-mock-rounds) |
 | `test_agents_and_tokens_while_a_node_fails[kill-leader]` | Most uploads missed their rounds of 2 s |
 | `test_fleet_reconnects_after_every_node_restarts[sdk-0.06]` | The same, with rounds of 5 s |
 | `test_an_upgrade_loses_nothing_and_fails_no_round[stop-last]` | A request after a node's restart took over 8 s, and got 503 |
 
 The other worker ran numerical tests meanwhile, which left a cluster and its sites one core. Alone on two cores, each of the three fault tests passed once. So `scripts/test` now runs the fault
 tests alone on a small machine. The whole suite has not run in that order.
+
+## Short mock rounds
+
+`test_silent_sensor_has_the_status_no_data_until_its_next_row` failed in CI. The agent sleeps up to 1 s before it reads the open round, and
+the mock's round lasted 1 s. The agent then saw the next round, of 600 s, and waited up to 300 s to upload, as designed. Six more tests or helpers scheduled
+such a round. The mock now extends a round until it has an upload, and the agent's tests keep all later rounds short too.

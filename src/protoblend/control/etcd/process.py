@@ -28,10 +28,11 @@ from protoblend.runtime.cpus import get_cpu_count
 logger = logging.getLogger("protoblend.etcd")
 
 # Sets PR_SET_PDEATHSIG to SIGKILL, which survives exec, and checks that the parent still lives.
+# The interpreter may need the node's environment, but etcd gets only that of the second argument.
 _LAUNCHER = """
 import ctypes, os, sys
 if ctypes.CDLL(None).prctl(1, 9) == 0 and os.getppid() == int(sys.argv[1]):
-    os.execv(sys.argv[2], sys.argv[2:])
+    os.execve(sys.argv[3], sys.argv[3:], dict(item.split("=") for item in sys.argv[2].split()))
 sys.exit(1)
 """
 _STOP_TIMEOUT_SECONDS = 2.0
@@ -143,16 +144,18 @@ class EtcdProcess:
             # The certificate's file ends with a trust anchor that admits only these generations.
             options["trusted-ca-file"] = options["cert-file"]
             options["peer-cert-allowed-hostname"] = generations.required
-        launcher = [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid())]
+        # With more threads, each message wakes several, which costs CPU time.
+        environment = ETCD_ENVIRONMENT | {
+            "GOMAXPROCS": str(math.ceil(get_cpu_count() / _CPUS_PER_THREAD))
+        }
+        variables = " ".join(map("=".join, environment.items()))
+        launcher = [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid()), variables]
         flags = [f"--{name}={value}" for name, value in options.items()]
         self._process = subprocess.Popen(
             [*launcher, program.path, *flags],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
-            # With more threads, each message wakes several, which costs CPU time.
-            env=ETCD_ENVIRONMENT
-            | {"GOMAXPROCS": str(math.ceil(get_cpu_count() / _CPUS_PER_THREAD))},
         )
         self._lines: collections.deque[str] = collections.deque(maxlen=_MAX_KEPT_LINE_COUNT)
         self._reader = threading.Thread(target=self._forward_output, name="etcd", daemon=True)
