@@ -95,6 +95,13 @@ groups:
         labels: {severity: warning, promise: available}
         annotations:
           summary: "Nodes answer {{ $value | humanize }} requests a second with 503"
+      - alert: ProtoblendProcessesRestarting
+        expr: >-
+          increase(protoblend_front_end_restarts_total[15m]) + increase(protoblend_storage_restarts_total[15m])
+          + increase(protoblend_compute_restarts_total[15m]) > 3
+        labels: {severity: warning, promise: available}
+        annotations:
+          summary: "{{ $labels.instance }} keeps replacing its processes; its log has the cause"
       - alert: ProtoblendInternalErrors
         expr: increase(protoblend_refusals_total{code="internal_error"}[15m]) > 0
         labels: {severity: warning, promise: available}

@@ -234,7 +234,9 @@ class LongPolls:
                         self._handle_failure(poll, message.failure)
             case messages.RefusePolls():
                 count = min(math.ceil(message.fraction * len(self._waiting)), message.max_count)
-                polls = (poll for poll in self._waiting if not poll.round)
+                polls = (
+                    poll for poll in self._waiting if message.includes_due_polls or not poll.round
+                )
                 for poll in list(itertools.islice(polls, count)):
                     self.fail_poll(poll, UnavailableError(message.reason))
 

@@ -99,6 +99,8 @@ class RefusePolls(Call):
     fraction: float
     max_count: int
     reason: str
+    # Also those whose round has closed, but has no board yet.
+    includes_due_polls: bool = False
 
 
 class CountBlends(Call):

@@ -97,12 +97,15 @@ class DeliveryRelay:
         self._send_to_all(messages.RefusePolls(fraction, _MAX_POLL_COUNT, reason))
 
     async def watch_log(self) -> None:
-        """Wait for a close or a loss of the commit log. A loss ends some of the waiting polls."""
+        """Wait for a close or a loss of the commit log, and end polls that cannot be answered."""
         await self._follower.round_signal.wait(_IDLE_SECONDS)
         self.send_status()
         if self._channels and (failure := self._follower.failure):
             max_count = max(_MAX_REFUSALS_PER_STEP // len(self._channels), 1)
             self._send_to_all(messages.RefusePolls(1.0, max_count, failure))
+        has_other_node = bool(self._owners.serving_nodes.keys() - {self._node_name})
+        if has_other_node and (failure := self._compute.get_failure()):
+            self._send_to_all(messages.RefusePolls(1.0, _MAX_POLL_COUNT, failure, True))
 
     def _announce_registry_change(self, entry: bytes) -> None:
         if self._checker.get_registry_version() != self._status.registry_version:

@@ -6,7 +6,9 @@ applies. So it needs no access to the log, and losing it costs only its computed
 
 import asyncio
 import contextlib
+import math
 import pickle
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -33,6 +35,8 @@ _Result = TypeVar("_Result")
 _MAX_SILENT_PING_COUNT = round(2.0 / PING_INTERVAL_SECONDS)
 # A call waits this long for a compute process that is starting.
 _START_TIMEOUT_SECONDS = 20.0
+# After this long without a finished round, no poll waits for yet another process.
+_MAX_RECOVERY_SECONDS = 10.0
 # A smaller fleet's uploads are read in a fraction of a second.
 _MIN_PRELOADED_SITE_COUNT = 32768
 _PRELOADED_SITES_PER_STEP = 65536
@@ -60,6 +64,9 @@ class ComputeClient:
         self._update_lock = asyncio.Lock()
         self._update_signal, self._copy_signal = Signal(), Signal()
         self._silent_ping_count = 0
+        self._has_answered = False
+        # Infinite once a process has finished the newest round, until that process ends.
+        self._recovery_deadline = time.monotonic() + _MAX_RECOVERY_SECONDS
         follower.entry_listeners.append(self._queue_entry)
         follower.discard_listeners.append(self._replace_process)
 
@@ -70,6 +77,11 @@ class ComputeClient:
     def get_unready_reason(self) -> str | None:
         is_silent = self._silent_ping_count > _MAX_SILENT_PING_COUNT
         return self.status.unready_reason or (_UNRESPONSIVE_REASON if is_silent else None)
+
+    def get_failure(self) -> str | None:
+        """Return why polls should leave this node: its processes keep ending, or do not start."""
+        is_failing = not self._has_answered and time.monotonic() > self._recovery_deadline
+        return _UNRESPONSIVE_REASON if is_failing else None
 
     def send_conditions(self, conditions: messages.NodeConditions) -> None:
         """Call this at least once in each `PING_INTERVAL_SECONDS`, and after each close."""
@@ -108,6 +120,8 @@ class ComputeClient:
             finally:
                 updates.cancel()
                 self._channel, self._copied_state, self._entries = None, None, []
+                deadline, self._has_answered = time.monotonic() + _MAX_RECOVERY_SECONDS, False
+                self._recovery_deadline = min(self._recovery_deadline, deadline)
                 self.status = messages.ComputeStatus()
                 self.on_status()
         self._metrics.compute_restarts.inc()
@@ -128,7 +142,7 @@ class ComputeClient:
             with contextlib.suppress(ProblemError):
                 await self._update_copy(is_forced=True)
                 process.record_answer()
-                self._silent_ping_count = 0
+                self._silent_ping_count, self._has_answered = 0, True
                 if may_preload and (state := self._follower.current_state):
                     may_preload = False
                     spawn_task(self._request_preload(state))
@@ -181,7 +195,9 @@ class ComputeClient:
             case messages.ComputeStatus():
                 new_count = call.computed_blend_count - self.status.computed_blend_count
                 self._metrics.blends_computed.inc(new_count)
-                self.status = call
+                self.status, state = call, self._follower.current_state
+                if state and call.computed_round >= (state.newest_closed_round or 0):
+                    self._recovery_deadline = math.inf
                 self.on_status()
             case messages.FailRequests():
                 self.on_failure(call)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
@@ -21,19 +22,24 @@ _Arguments = TypeVarTuple("_Arguments")
 _MAX_NICENESS = 19
 _FAILURE_POLL_SECONDS = 0.5
 _MAX_KERNEL_RETRY_SECONDS = 300
+# Loading a compiled kernel takes about a second, but compiling one takes about 40.
+_MAX_CHECK_WAIT_SECONDS = 10.0
 
 
 class KernelCheck:
     """Until its kernel passes this check, a node stores and votes, but never computes."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_serving_node: Callable[[], bool] = lambda: False) -> None:
         self.is_verified = asyncio.Event()
         self.unready_reason: str | None = ComputeStatus().unready_reason
         self._has_failed = False
+        self._has_serving_node = has_serving_node
+        self._deadline = time.monotonic() + _MAX_CHECK_WAIT_SECONDS
 
     def get_failure(self) -> str | None:
-        """Return why the last check failed, or None if it passed or the first is running."""
-        return self.unready_reason if self._has_failed else None
+        """Return why nothing should wait for the check: it failed, or another node is faster."""
+        is_late = time.monotonic() > self._deadline and self._has_serving_node()
+        return self.unready_reason if self._has_failed or is_late else None
 
     async def verify_kernel(self) -> None:
         """Compare the kernel's output with the golden digest, and retry until they match."""
@@ -71,7 +77,7 @@ class ComputePool:
     ) -> _Result:
         """Run `function`, but never before the kernel has passed its golden digest.
 
-        Raises `UnavailableError` while that check fails.
+        Raises `UnavailableError` while that check fails or is late.
         """
         while not self._is_verified.is_set():
             if failure := self._get_check_failure():

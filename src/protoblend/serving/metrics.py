@@ -58,6 +58,9 @@ class Metrics:
         self.compute_restarts = self._create_counter(
             "compute_restarts", "Compute processes that exited or hung, and were replaced."
         )
+        self.storage_restarts = self._create_counter(
+            "storage_restarts", "Storage processes that exited or hung, and were replaced."
+        )
         self.acknowledgement_seconds = self._create_histogram(
             "acknowledgement_seconds", "From a new upload's arrival to its committed receipt."
         )

@@ -39,7 +39,7 @@ class Node:
     """Stands in for the follower, the authenticator and the compute process."""
 
     def __init__(self, has_boards):
-        self.has_boards = has_boards
+        self.has_boards, self.get_failure = has_boards, Mock(return_value=None)
         self.failure, self.round_signal, self.entry_listeners = None, Signal(), []
         self.applied_index, self.discard_listeners = 0, []
         self.state = self.current_state = SimpleNamespace(
@@ -442,3 +442,21 @@ async def test_the_latency_is_measured_for_sites_that_waited_for_the_computation
     await run_iterations()
     assert node.replies == {"a": [1]}
     assert node.metrics.observe_close_to_blend.call_count == expected_count
+
+
+@with_boards
+@pytest.mark.parametrize("has_other_node", [True, False])
+async def test_polls_leave_a_node_without_a_compute_process(node, has_other_node):
+    node.start_poll("early")
+    await run_iterations()
+    node.send_status = lambda: None
+    node.close_round(["early", "late"])
+    node.start_poll("late")
+    await run_iterations()
+    node.get_failure.return_value = "no compute process"
+    node.owners.serving_nodes = {"other": Mock()} if has_other_node else {}
+    node.relay.send_status = lambda: None
+    node.round_signal.notify()
+    await run_iterations()
+    expected = {key: [ErrorCode.UNAVAILABLE] for key in ["early", "late"]} if has_other_node else {}
+    assert node.replies == expected

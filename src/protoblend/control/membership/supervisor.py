@@ -27,7 +27,7 @@ from protoblend.control.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS,
 from protoblend.control.membership.learner_handshake import LearnerHandshake
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
-from protoblend.runtime.tasks import sleep_coarsely
+from protoblend.runtime.tasks import sleep_coarsely, spawn_task
 
 logger = logging.getLogger(__name__)
 
@@ -248,11 +248,11 @@ class Supervisor:
         start_time = time.monotonic()
         process = EtcdProcess(self._bundle, recorder.disk.etcd_directory, peer_urls, is_new=is_new)
         self._process = process
-        watchdog = asyncio.create_task(self._wait_until_member_hangs())
-        comparison = asyncio.create_task(self._wait_until_member_differs())
-        divergence = asyncio.create_task(self._wait_until_member_diverges(learner_id))
-        filler = asyncio.create_task(self._write_while_learner(learner_id))
-        staleness = asyncio.create_task(self._handshake.wait_until_member_is_stale())
+        watchdog = spawn_task(self._wait_until_member_hangs())
+        comparison = spawn_task(self._wait_until_member_differs())
+        divergence = spawn_task(self._wait_until_member_diverges(learner_id))
+        filler = spawn_task(self._write_while_learner(learner_id))
+        staleness = spawn_task(self._handshake.wait_until_member_is_stale())
         try:
             while (exit_status := process.get_exit_status()) is None:
                 if recorder.status is None or watchdog.done() or process.is_outdated():

@@ -14,7 +14,13 @@ from protoblend.protocol.errors import UnavailableError
 from protoblend.replication.disk import SegmentDisk
 from protoblend.runtime.tasks import Signal, spawn_task
 from protoblend.serving.ipc.rpc import RpcChannel
-from protoblend.serving.ipc.supervisor import PING_INTERVAL_SECONDS, ChildProcess, start_child
+from protoblend.serving.ipc.supervisor import (
+    PING_INTERVAL_SECONDS,
+    ChildProcess,
+    has_killed_child,
+    start_child,
+)
+from protoblend.serving.metrics import Metrics
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
@@ -26,10 +32,13 @@ _START_TIMEOUT_SECONDS = 5.0
 class StorageClient:
     """A `DiskHandle`. A call raises `UnavailableError` if the process ends meanwhile."""
 
-    def __init__(self, bundle: NodeBundle, get_disk_id: Callable[[], str | None]) -> None:
+    def __init__(
+        self, bundle: NodeBundle, get_disk_id: Callable[[], str | None], metrics: Metrics
+    ) -> None:
         self.failure: str | None = None
         self._bundle = bundle
         self._get_disk_id = get_disk_id
+        self._metrics = metrics
         self._channel: RpcChannel | None = None
         self._process: ChildProcess | None = None
         self._start_signal = Signal()
@@ -64,6 +73,7 @@ class StorageClient:
             finally:
                 self._channel = self._process = None
                 channel.close()
+        self._metrics.storage_restarts.inc()
 
     async def write_uploads(self, request: messages.WriteUploads) -> messages.WriteResult:
         return await (await self._get_channel()).call(request, messages.WriteResult)
@@ -85,7 +95,9 @@ class StorageClient:
             await (await self._get_channel()).call(messages.ReloadKeys(), type(None))
 
     async def _ping_process(self, channel: RpcChannel, process: ChildProcess) -> None:
-        self.failure = await channel.call(messages.Ping(self._get_disk_id()), str | None)  # type: ignore[arg-type]
+        # A late write of the previous process could split a record, so no write counts meanwhile.
+        disk_id = None if has_killed_child(_NAME) else self._get_disk_id()
+        self.failure = await channel.call(messages.Ping(disk_id), str | None)  # type: ignore[arg-type]
         process.record_answer()
 
     async def _get_channel(self) -> RpcChannel:

@@ -62,7 +62,7 @@ class ComputeServer:
         self.channel = RpcChannel("the state process", _Request, self._answer_call)
         self._bundle, name = bundle, bundle.config.node.name
         self._copy = copy = StateCopy(self.channel, read_uploads)
-        self._kernel = kernel = KernelCheck()
+        self._kernel = kernel = KernelCheck(lambda: bool(copy.owners.serving_nodes))
         self._progress_signal = Signal()
         self._status = messages.ComputeStatus()
         thread_count = bundle.config.compute_thread_count or get_cpu_count()

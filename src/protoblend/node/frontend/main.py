@@ -11,6 +11,7 @@ import socket
 import sys
 import time
 from collections.abc import Iterable
+from typing import cast
 
 from protoblend.config.key_pairs import load_public_key_pair
 from protoblend.config.node import ConfigError, NodeBundle
@@ -20,11 +21,16 @@ from protoblend.node.frontend.forwarding import Forwarder
 from protoblend.node.frontend.site_api import SiteApi
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.node.logs import configure_logging
+from protoblend.runtime.tasks import iterate_batches, spawn_task
 from protoblend.serving.http.client_limits import ClientLimits, Connection
 from protoblend.serving.http.connection import HttpConnection, Request
 from protoblend.serving.http.listener import Listener, get_max_connection_count
 from protoblend.serving.http.poller import SocketPoller
-from protoblend.serving.http.tls_transport import TlsTransport, allow_half_close
+from protoblend.serving.http.tls_transport import (
+    PROBE_TIMEOUT_SECONDS,
+    TlsTransport,
+    allow_half_close,
+)
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.garbage import GarbageCollector
 from protoblend.serving.ipc.supervisor import run_child
@@ -54,12 +60,14 @@ _POLLER_INTERVAL_SECONDS = 0.05
 _BLOCKS_PER_CONNECTION = 50
 # Between two exchanges with the state process during a series of handshakes.
 _EXCHANGE_INTERVAL_SECONDS = 0.008
+_PROBES_PER_STEP = 256
 
 
 class FrontEndServer:
     def __init__(self, bundle: NodeBundle, settings: messages.FrontEndSettings) -> None:
         self._tls = load_public_key_pair(bundle)
         self._key_version = 0
+        self._probe_task: asyncio.Task[None] | None = None
         self._exchange_time = self._delivery_time = -math.inf
         self._connections: dict[HttpConnection, None] = {}
         self._state = StateClient(self._handle_status)
@@ -137,6 +145,8 @@ class FrontEndServer:
                 connection.drain()
         else:
             self._set_delays(status)
+        if status.is_full and (self._probe_task is None or self._probe_task.done()):
+            self._probe_task = spawn_task(_close_dead_connections(self._connections))
         if status.key_version != self._key_version:
             self._key_version = status.key_version
             self._reload_certificate()
@@ -171,6 +181,17 @@ class FrontEndServer:
 def _enforce_timeouts(connections: Iterable[Connection], now: float) -> None:
     for connection in list(connections):
         connection.enforce_timeouts(now)
+
+
+async def _close_dead_connections(connections: Iterable[HttpConnection]) -> None:
+    """Probes cost the sites traffic, so only a node that lacks descriptors sends them."""
+    transports = [cast(TlsTransport, connection.get_transport()) for connection in connections]
+    for is_probing in (True, False):
+        async for batch in iterate_batches(transports, _PROBES_PER_STEP):
+            for transport in batch:
+                transport.set_probing(is_probing)
+        if is_probing:
+            await asyncio.sleep(1.5 * PROBE_TIMEOUT_SECONDS)
 
 
 async def _serve_sites(

@@ -20,7 +20,6 @@ from protoblend.delivery.relay import DeliveryRelay
 from protoblend.node.state.process_metrics import NodeProcessCollector
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.runtime.cpus import get_cpu_count
-from protoblend.runtime.tasks import run_periodically
 from protoblend.serving.calls import SiteCall
 from protoblend.serving.http.listener import (
     bind_socket,
@@ -31,9 +30,9 @@ from protoblend.serving.http.listener import (
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.channel import Channel
 from protoblend.serving.ipc.supervisor import (
-    RESTART_DELAY_SECONDS,
     ChildProcess,
     list_child_pids,
+    restart_child,
     start_child,
 )
 from protoblend.serving.metrics import Metrics
@@ -219,6 +218,7 @@ class FrontEndPool:
             is_cut_off=is_cut_off,
             closes_at=record.closes_at if record else 0.0,
             overload_seconds=self._measure_overload_seconds(),
+            is_full=self._count_full_front_ends() >= self._count,
         )
         if accepting and not self._is_draining:
             process_count = min(len(accepting), self._cpu_count)
@@ -240,13 +240,16 @@ class FrontEndPool:
         self._is_draining = True
         self._listener.close()
 
+    def _count_full_front_ends(self) -> int:
+        capacity = _get_capacity()
+        return sum(each.connection_count >= capacity for each in self._front_ends)
+
     def _add_front_ends(self, site_count: int) -> None:
         """Keep the initial number of front ends that are not full, unless the count is set."""
         if self._bundle.config.front_end_count is not msgspec.UNSET:
             return
-        capacity = _get_capacity()
-        full_count = sum(each.connection_count >= capacity for each in self._front_ends)
-        max_full_count = math.ceil(_MAX_CONNECTIONS_PER_SITE * site_count / capacity)
+        full_count = self._count_full_front_ends()
+        max_full_count = math.ceil(_MAX_CONNECTIONS_PER_SITE * site_count / _get_capacity())
         count = min(self._initial_count + min(full_count, max_full_count), _MAX_COUNT)
         if count > self._count:
             self._count = count
@@ -282,7 +285,7 @@ class FrontEndPool:
         async with asyncio.TaskGroup() as group:
             while True:
                 for _ in range(started_count, self._count):
-                    group.create_task(run_periodically(self._run_front_end, RESTART_DELAY_SECONDS))
+                    group.create_task(restart_child(self._run_front_end))
                 started_count = self._count
                 self._has_grown.clear()
                 await self._has_grown.wait()

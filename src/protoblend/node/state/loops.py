@@ -13,7 +13,7 @@ from protoblend.node.state.wiring import Node
 from protoblend.protocol.parameters import validate_parameters
 from protoblend.replication.disk import SegmentDisk
 from protoblend.runtime.tasks import run_periodically
-from protoblend.serving.ipc.supervisor import RESTART_DELAY_SECONDS
+from protoblend.serving.ipc.supervisor import restart_child
 
 
 async def start_node(node: Node) -> list[Loop]:
@@ -29,12 +29,11 @@ async def start_node(node: Node) -> list[Loop]:
     loops = await replication.role.start()
     loops += [
         node.sites.front_ends.run_front_ends(),
-        run_periodically(replication.storage.run_process, RESTART_DELAY_SECONDS),
+        restart_child(replication.storage.run_process),
         run_periodically(node.sites.lifecycle.publish_status, 0),
         run_periodically(node.sites.delivery.watch_log, 0),
-        run_periodically(
-            functools.partial(rounds.compute.run_process, replication.storage.handover_descriptor),
-            RESTART_DELAY_SECONDS,
+        restart_child(
+            functools.partial(rounds.compute.run_process, replication.storage.handover_descriptor)
         ),
         follower.run(),
         run_periodically(follower.confirm_state, 0.5, lambda: follower.failure is not None),

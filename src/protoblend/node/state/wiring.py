@@ -111,7 +111,9 @@ def create_node(bundle: NodeBundle, http_client: HttpClient, tls: NodeTls) -> No
         return rounds.owners.is_first_aggregator(bundle.config.node.name)
 
     metrics = Metrics()
-    replication = _create_replication(bundle, http_client, create_heartbeat, is_first_aggregator)
+    replication = _create_replication(
+        bundle, metrics, http_client, create_heartbeat, is_first_aggregator
+    )
     access = _create_access(bundle, replication)
     rounds = _create_rounds(bundle, metrics, replication)
     sites = _create_site_service(bundle, metrics, replication, rounds, access.authenticator)
@@ -129,6 +131,7 @@ def create_node(bundle: NodeBundle, http_client: HttpClient, tls: NodeTls) -> No
 
 def _create_replication(
     bundle: NodeBundle,
+    metrics: Metrics,
     http_client: HttpClient,
     create_heartbeat: Callable[[], Heartbeat],
     is_first_aggregator: Callable[[], bool],
@@ -147,7 +150,7 @@ def _create_replication(
     heartbeats = FailureDetector(
         config.node, client, create_heartbeat, lambda: role.list_aggregators()
     )
-    storage = StorageClient(bundle, lambda: role.get_disk_id())
+    storage = StorageClient(bundle, lambda: role.get_disk_id(), metrics)
     replica = Replica(create_disk(bundle), storage, lambda: role.get_disk_id())
     replicator = Replicator(replica, client, heartbeats.list_live_nodes)
     etcd = EtcdClient(http_client, list_etcd_urls)

@@ -285,6 +285,9 @@ class HttpConnection(asyncio.Protocol):
     def abort(self) -> None:
         self._transport.abort()
 
+    def get_transport(self) -> asyncio.Transport:
+        return self._transport
+
     def attach_transport(self, transport: asyncio.Transport) -> None:
         """Let `abort` work during the handshake."""
         self._transport = transport

@@ -13,12 +13,15 @@ import ssl
 from typing import Any, Protocol
 
 from protoblend.serving.http.poller import SocketPoller
-from protoblend.serving.http.tcp_info import read_tcp_info
+from protoblend.serving.http.tcp_info import count_acknowledged_bytes, read_tcp_info
 
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
-# After `close`, the time for the client to read the remaining output, and then to close its side.
+# After `close`, the time for the client to read more of the output, and then to close its side.
 _FLUSH_TIMEOUT_SECONDS = 30.0
 _LINGER_TIMEOUT_SECONDS = 2.0
+# While a connection is probed, it ends after this long without an answer from the client.
+PROBE_TIMEOUT_SECONDS = 20
+_PROBE_INTERVAL_SECONDS = 5
 _RECORD_SIZE_BYTES = 16 << 10
 _MAX_RECORDS_PER_READ = 16
 _MAX_OUTPUT_SIZE_BYTES = 64 << 10
@@ -127,7 +130,7 @@ class TlsTransport(asyncio.Transport):
             self._is_closing = True
             if self._output:
                 self._update_events()
-                self._set_timeout(_FLUSH_TIMEOUT_SECONDS)
+                self._await_flush(-1)
             else:
                 self._end_output()
 
@@ -141,6 +144,19 @@ class TlsTransport(asyncio.Transport):
             self._release_protocol()
             # This is a reference cycle.
             del self._protocol
+
+    def set_probing(self, is_probing: bool) -> None:
+        """Have the kernel find out whether the client is gone, as after a change of its address."""
+        options = {
+            socket.TCP_KEEPIDLE: _PROBE_INTERVAL_SECONDS,
+            socket.TCP_KEEPINTVL: _PROBE_INTERVAL_SECONDS,
+            # A connection with unacknowledged output gets no keepalive probes.
+            socket.TCP_USER_TIMEOUT: is_probing * PROBE_TIMEOUT_SECONDS * 1000,
+        }
+        with contextlib.suppress(OSError):
+            for option, value in options.items():
+                self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, is_probing)
 
     def handle_event(self) -> None:
         if self._is_connected:
@@ -168,6 +184,14 @@ class TlsTransport(asyncio.Transport):
             self._timer.cancel()
         loop = asyncio.get_running_loop()
         self._timer = None if seconds is None else loop.call_later(seconds, self.abort)
+
+    def _await_flush(self, previous_size_bytes: int) -> None:
+        """On a slow link, the socket can take longer than the timeout to become writable."""
+        if (size_bytes := count_acknowledged_bytes(self._socket)) == previous_size_bytes:
+            self.abort()
+        else:
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(_FLUSH_TIMEOUT_SECONDS, self._await_flush, size_bytes)
 
     def _release_protocol(self) -> None:
         if self._is_connected:

@@ -170,6 +170,8 @@ class Status(_Message):
     overload_seconds: float = 0.0
     # The Unix time of the open round's close.
     closes_at: float = 0.0
+    # Whether every front end is short of descriptors, and no other will start.
+    is_full: bool = False
 
 
 FrontEndMessage = Call | Cancellation | FrontEndReport

@@ -1,4 +1,7 @@
-"""Starts a child of the state process, and kills one that hangs. A child exits with its parent."""
+"""Starts the children of the state process, and replaces each that exits or hangs.
+
+A child exits with its parent.
+"""
 
 import asyncio
 import contextlib
@@ -8,6 +11,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,32 +21,43 @@ import msgspec
 import uvloop
 
 from protoblend.config.node import NodeBundle, NodeConfig
-from protoblend.runtime.tasks import log_loop_error
+from protoblend.runtime.tasks import log_failure, log_loop_error, spawn_task
 from protoblend.serving.ipc.process import configure_process, end_with_parent
+from protoblend.version import __version__
 
 logger = logging.getLogger(__name__)
 
 _Options = TypeVar("_Options")
 
-RESTART_DELAY_SECONDS = 0.1
+# The delay doubles with each child in a row that ends within `_MIN_STABLE_SECONDS`.
+_MIN_RESTART_DELAY_SECONDS, _MAX_RESTART_DELAY_SECONDS = 0.1, 2.0
+_MIN_STABLE_SECONDS = 3.0
 PING_INTERVAL_SECONDS = 0.25
 # Counted in pings and not in seconds, so that a pause of the state process kills no child.
 _MAX_BLOCKED_COUNT = round(4.0 / PING_INTERVAL_SECONDS)
-# The limit for a child that is starting, or is short of CPU time.
+# The limit for a child that computes, or is short of CPU time.
 _MAX_UNANSWERED_COUNT = round(60.0 / PING_INTERVAL_SECONDS)
 # A child whose main thread has run this long between two pings is not blocked.
 _MIN_PROGRESS_SECONDS = 0.005
 # The kernel kills a child when the thread that started it ends. This thread never ends.
 _executor = ThreadPoolExecutor(1, "child-parent")
 _children: list["ChildProcess"] = []
+# A killed child remains for as long as one of its threads waits for a disk.
+_killed_children: list["ChildProcess"] = []
 
 
-class _Argument(msgspec.Struct):
+class _Parent(msgspec.Struct, kw_only=True):
+    """The fields of `_Argument` that every release can read."""
+
+    parent_pid: int
+    version: str = "0.4.0"
+
+
+class _Argument(_Parent):
     """The command-line argument of a child, as JSON."""
 
     bundle_directory: str
     config: NodeConfig
-    parent_pid: int
     connection_descriptor: int
     options: msgspec.Raw
 
@@ -63,7 +78,7 @@ class ChildProcess:
     def count_ping(self) -> None:
         """Call this once in each `PING_INTERVAL_SECONDS`. It kills a child that stays silent."""
         self._unanswered_count += 1
-        is_busy = not self.has_answered or (self._unanswered_count > 1 and self._is_progressing())
+        is_busy = self._unanswered_count > 1 and self._is_progressing()
         self._blocked_count = 0 if is_busy else self._blocked_count + 1
         if (
             self._blocked_count > _MAX_BLOCKED_COUNT
@@ -85,12 +100,35 @@ class ChildProcess:
             self._cpu_seconds = (
                 int(Path(f"/proc/{self.pid}/schedstat").read_text().split()[0]) / 1e9
             )
-        has_run = self._cpu_seconds - previous_seconds > _MIN_PROGRESS_SECONDS
+        # A child that starts may mostly wait for the disk, or for its parent's first message.
+        min_seconds = _MIN_PROGRESS_SECONDS if self.has_answered else 0
+        has_run = self._cpu_seconds - previous_seconds > min_seconds
         return self.is_runnable() or (has_run and self._unanswered_count > 2)
 
 
 def list_child_pids() -> list[int]:
     return [child.pid for child in _children]
+
+
+def has_killed_child(name: str) -> bool:
+    """Return whether a replaced child with this `name` may still finish a system call."""
+    return any(child.name == name for child in _killed_children)
+
+
+async def restart_child(run_process: Callable[[], Awaitable[None]]) -> NoReturn:
+    """Repeat `run_process`, which runs one child with `start_child`."""
+    delay_seconds = 0.0
+    while True:
+        start_time = time.monotonic()
+        try:
+            await run_process()
+        except Exception as error:
+            log_failure("cannot run a child process", error)
+        if time.monotonic() - start_time >= _MIN_STABLE_SECONDS:
+            delay_seconds = 0.0
+        delay_seconds = max(2 * delay_seconds, _MIN_RESTART_DELAY_SECONDS)
+        delay_seconds = min(delay_seconds, _MAX_RESTART_DELAY_SECONDS)
+        await asyncio.sleep(delay_seconds)
 
 
 @contextlib.asynccontextmanager
@@ -104,13 +142,20 @@ async def start_child(
     """Run `python -m module`, which calls `run_child`, during the block. Raises `OSError`.
 
     The caller closes the yielded connection to the child, which inherits `descriptors`. To replace
-    a child, end the block when the connection ends, and repeat it with `run_periodically`.
+    a child, end the block when the connection ends, and repeat it with `restart_child`.
     """
     own_end, other_end = socket.socketpair()
 
     def start_process() -> subprocess.Popen[bytes]:
         directory, encoded = os.fspath(bundle.directory), msgspec.Raw(msgspec.json.encode(options))
-        argument = _Argument(directory, bundle.config, os.getpid(), other_end.fileno(), encoded)
+        argument = _Argument(
+            directory,
+            bundle.config,
+            other_end.fileno(),
+            encoded,
+            parent_pid=os.getpid(),
+            version=__version__,
+        )
         return subprocess.Popen(
             [sys.executable, "-P", "-m", module, msgspec.json.encode(argument).decode()],
             stdin=subprocess.DEVNULL,
@@ -118,17 +163,29 @@ async def start_child(
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         )
 
+    def kill_process() -> None:
+        process.kill()
+        # The child keeps its end open for as long as one of its threads waits for a disk.
+        own_end.shutdown(socket.SHUT_RDWR)
+
     with own_end:
         with other_end:
             process = await asyncio.get_running_loop().run_in_executor(_executor, start_process)
-        _children.append(child := ChildProcess(name, process.pid, process.kill))
+        _children.append(child := ChildProcess(name, process.pid, kill_process))
         try:
             yield child, own_end.dup()
         finally:
             process.kill()
             _children.remove(child)
-    status = await asyncio.to_thread(process.wait)
-    logger.warning("%s %d ended with status %d", name, process.pid, status)
+            _killed_children.append(child)
+            spawn_task(_reap_child(child, process))
+
+
+async def _reap_child(child: ChildProcess, process: subprocess.Popen[bytes]) -> None:
+    while (status := process.poll()) is None:
+        await asyncio.sleep(_MIN_RESTART_DELAY_SECONDS)
+    _killed_children.remove(child)
+    logger.warning("%s %d ended with status %d", child.name, child.pid, status)
 
 
 def run_child(
@@ -138,8 +195,18 @@ def run_child(
     niceness: int = 0,
 ) -> NoReturn:
     """The main function of a child. `serve` returns when its connection to the parent ends."""
+    parent = msgspec.json.decode(sys.argv[1], type=_Parent)
+    end_with_parent(parent.parent_pid)
+    if parent.version != __version__:
+        # The messages between a node's processes have no format version.
+        configure_logging("", "error")
+        logger.error(
+            "stopping the node: it runs %s, but %s is installed", parent.version, __version__
+        )
+        logging.shutdown()
+        os.kill(parent.parent_pid, signal.SIGTERM)
+        sys.exit(1)
     argument = msgspec.json.decode(sys.argv[1], type=_Argument)
-    end_with_parent(argument.parent_pid)
     # A terminal signals the whole process group, but the state process decides when a child ends.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.SIG_IGN)

@@ -112,6 +112,16 @@ def test_each_full_front_end_adds_one_if_the_fleet_needs_it(send_statuses, optio
 
 
 @pytest.mark.parametrize(
+    ("connection_counts", "site_count", "expected"),
+    [([17_000] * 5, 100, True), ([17_000] * 4 + [0], 100, False), ([17_000] * 5, 400_000, False)],
+)
+def test_a_node_is_full_only_if_it_can_add_no_front_end(
+    send_statuses, connection_counts, site_count, expected
+):
+    assert {each.is_full for each in send_statuses(connection_counts, site_count)[1]} == {expected}
+
+
+@pytest.mark.parametrize(
     ("connection_counts", "expected"), [([9000] * 4, 0), ([100] * 24, 0), ([9000] * 24 + [0], 8)]
 )
 def test_many_busy_front_ends_weigh_as_much_as_one_for_each_core(

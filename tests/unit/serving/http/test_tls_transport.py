@@ -2,13 +2,17 @@
 
 import asyncio
 import contextlib
+import ctypes
 import random
 import socket
 import ssl
+import struct
+import time
 from types import SimpleNamespace
 
 import pytest
 
+from protoblend.serving.http import tls_transport
 from protoblend.serving.http.client_limits import ClientLimits
 from protoblend.serving.http.connection import HttpConnection
 from protoblend.serving.http.listener import Listener
@@ -112,3 +116,49 @@ async def test_an_invalid_record_ends_the_connection(server):
     request = await server.requests.get()
     socket.socket.sendall(server.client, b"not a TLS record")
     await wait_until(lambda: request.is_finished, 20, 0.01)
+
+
+@pytest.mark.parametrize("is_reading", [True, False])
+async def test_a_closing_connection_lasts_while_its_client_reads(server, monkeypatch, is_reading):
+    def read_slowly():
+        content = bytearray()
+        while chunk := server.client.recv(1 << 14):
+            content += chunk
+            time.sleep(0.02)
+        return content
+
+    monkeypatch.setattr(tls_transport, "_FLUSH_TIMEOUT_SECONDS", 2)
+    server.client.sendall(GET)
+    request, body = await server.requests.get(), bytes(4 << 20)
+    connection = request.connection.get_transport()._socket
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
+    server.client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
+    request.send_response(200, {}, body)
+    if is_reading:
+        assert (await asyncio.to_thread(read_slowly)).endswith(b"\r\n\r\n" + body)
+    await wait_until(lambda: not server.connections, 20)
+
+
+def drop_packets(client):
+    """Attach the socket filter `return 0`, which is how a lost address looks to the server."""
+    so_attach_filter, program = 26, ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    client.setsockopt(
+        socket.SOL_SOCKET, so_attach_filter, struct.pack("HP", 1, ctypes.addressof(program))
+    )
+
+
+@pytest.mark.parametrize("has_output", [False, True])
+async def test_probing_ends_a_connection_only_once_its_client_is_gone(
+    server, monkeypatch, has_output
+):
+    monkeypatch.setattr(tls_transport, "_PROBE_INTERVAL_SECONDS", 1)
+    monkeypatch.setattr(tls_transport, "PROBE_TIMEOUT_SECONDS", 2)
+    server.client.sendall(b"GET / HTTP/1.1\r\nHost: n\r\n\r\n")
+    request = await server.requests.get()
+    request.connection.get_transport().set_probing(True)
+    await asyncio.sleep(3)
+    assert server.connections
+    drop_packets(server.client)
+    if has_output:
+        request.send_response(200, {}, b"blend")
+    await wait_until(lambda: not server.connections, 20)
