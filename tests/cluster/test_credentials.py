@@ -82,7 +82,7 @@ def test_a_removal_names_the_tokens_that_the_admin_may_have(local, option, tmp_p
     }
     run_as("cy", "sites", "enroll", *site_ids[:200])
     run_as("cy", "operators", "add", "ed", "--role", "viewer")
-    assert not load_saved_registry(local.directory).operators["cy"].sealed_site_keys
+    assert not load_saved_registry(local.cluster).operators["cy"].sealed_site_keys
     run_cli("sites", "rotate", site_ids[0], *option)
     removal = run_cli_json("operators", "remove", "cy", *option)
     assert removal == {"removed": "cy", "site_ids": site_ids[1:200], "operators": ["ed"]}

@@ -8,19 +8,47 @@ import os
 import re
 from pathlib import Path
 
-from protoblend.config.node import PID_FILE, ConfigError, NodeFiles, load_node_bundle
+from protoblend.config.node import (
+    NODE_CONFIG_FILE,
+    PID_FILE,
+    ConfigError,
+    NodeConfig,
+    NodeFiles,
+    load_node_bundle,
+    load_toml,
+)
 
 
 def find_node_pid(bundle_directory: Path) -> int | None:
-    """Return the pid of the process that runs from the bundle, also if it is paused.
+    """Return the pid of the process that runs the bundle's node, also if it is paused.
 
-    The lock proves that a node runs, and the open file that the pid is not a later process's.
+    A data directory outside the bundle may be that of another node on this machine.
     """
     try:
-        data_directory = load_node_bundle(bundle_directory).data_directory
+        bundle = load_node_bundle(bundle_directory)
     except ConfigError:
         # One node's invalid `node.toml` must not prevent starting or stopping the others.
-        data_directory = bundle_directory / NodeFiles().data_directory
+        return _find_directory_user(bundle_directory / NodeFiles().data_directory)
+    pid = _find_directory_user(bundle.data_directory)
+    is_in_bundle = Path(os.path.realpath(bundle.data_directory)).is_relative_to(bundle.directory)
+    return pid if pid is None or is_in_bundle or _is_running_node(pid, bundle.config) else None
+
+
+def _is_running_node(pid: int, config: NodeConfig) -> bool:
+    """Return whether an argument of `pid` is a bundle of the node and cluster of `config`."""
+    with contextlib.suppress(OSError):
+        for argument in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1:-1]:
+            # Both links lead into the mount namespace of the process.
+            base = "root" if argument.startswith(b"/") else "cwd"
+            path = Path(f"/proc/{pid}/{base}/{os.fsdecode(argument)}", NODE_CONFIG_FILE)
+            with contextlib.suppress(ConfigError):
+                other = load_toml(path, NodeConfig)
+                return (other.cluster_id, other.node.name) == (config.cluster_id, config.node.name)
+    return False
+
+
+def _find_directory_user(data_directory: Path) -> int | None:
+    """The lock proves that a node runs, and the open file that the pid is not a later process's."""
     try:
         with (data_directory / PID_FILE).open("rb") as file:
             pid = int(file.read())

@@ -1,6 +1,8 @@
 """`protoblend backup`, `restore` and `recover`."""
 
+import os
 import signal
+import stat
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -22,6 +24,10 @@ _MAX_LISTED_COUNT = 10
 _UNKNOWN_CHANGES_NOTE = (
     "Repeat every revocation, rotation and exclusion that `protoblend audit` does not list. Until "
     "then, those tokens WORK AGAIN."
+)
+_INCOMPLETE_LOG_NOTE = (
+    "The end of the commit log is lost or unverified. Every revocation is kept, but repeat each "
+    "other change that `protoblend audit` does not list."
 )
 
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup file.")]
@@ -75,6 +81,9 @@ def back_up_cluster(
         backup = call_cluster(
             cluster, lambda client: create_backup(client, target, has_secrets=not omits_secrets)
         )
+        if is_stream and stat.S_ISREG(os.fstat(sys.stdout.fileno()).st_mode):
+            # A network file system may report a failed write only now.
+            os.fsync(sys.stdout.fileno())
     except BrokenPipeError:
         # Typer would exit without a message.
         raise AdminError("the reader of standard output exited before the backup's end") from None
@@ -238,14 +247,20 @@ def _describe_credentials(later: "LaterRegistry") -> list[str]:
         changed_at = format_time(get_change_time(named.registry))
         kind = "disks in" if named.source else "newest known state of"
         source = f"the {kind} {named.cluster.directory} (last changed at {changed_at})"
-    if later.is_complete and not later.conflicts:
+    if not later.is_complete or later.conflicts:
+        warnings = [*(f"Warning: {item}." for item in later.conflicts), _UNKNOWN_CHANGES_NOTE]
+    elif not named.has_whole_log:
+        warnings = [_INCOMPLETE_LOG_NOTE]
+    else:
         return [f"Sites, operators and tokens are current, from {source}.", *later.differences]
-    return [
-        f"Sites, operators and tokens are from {source}.",
-        *later.differences,
-        *(f"Warning: {item}." for item in later.conflicts),
-        _UNKNOWN_CHANGES_NOTE,
-    ]
+    tokens = later.registry.join_tokens.values()
+    if token_ids := [item.token_id for item in tokens if item.use_count < item.max_use_count]:
+        warnings.append(
+            f"Later joins with the join tokens {', '.join(token_ids)} are lost, and do not count "
+            "as uses. Such a device joins again by itself if its join token is still valid. "
+            "Otherwise give it another from `protoblend sites join-token create`."
+        )
+    return [f"Sites, operators and tokens are from {source}.", *later.differences, *warnings]
 
 
 def _finish_restore(restoration: "Restoration") -> None:

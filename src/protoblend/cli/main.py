@@ -11,7 +11,7 @@ import typer
 from protoblend import __version__
 from protoblend.cli import csi, site_backup, site_run, site_state
 from protoblend.cli.options import create_group
-from protoblend.cli.output import print_notice
+from protoblend.cli.output import open_complete_stream, print_notice
 from protoblend.errors import ExpectedError
 
 
@@ -58,8 +58,8 @@ def main() -> None:
     # Commands bring their own threads and processes. An idle BLAS pool would only spin, for
     # seconds of CPU at each start on a large machine.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(errors="backslashreplace")
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout is sys.__stdout__:
+        sys.stdout = open_complete_stream(sys.stdout)
     try:
         # A site has a memory budget, so it does not load the other commands.
         create_app(has_cluster_commands=sys.argv[1:2] not in (["site"], ["csi"]))(

@@ -1,10 +1,36 @@
 """Terminal output. Text is printed as it is, except that control characters are escaped."""
 
+import io
+import select
 import sys
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
+from typing import Any
 
 from protoblend.runtime.text import escape_text as escape_text
+
+
+class _BlockingFile(io.FileIO):
+    """Waits for a full pipe, also if the parent process has left it with `O_NONBLOCK`."""
+
+    def write(self, content: Any, /) -> int:
+        byte_count: int | None
+        while (byte_count := super().write(content)) is None:
+            select.select([], [self], [])
+        return byte_count
+
+
+def open_complete_stream(stream: io.TextIOWrapper) -> io.TextIOWrapper:
+    """Return a stream to the same descriptor that writes every byte, or raises `OSError`.
+
+    Under `PYTHONUNBUFFERED`, `sys.stdout` silently drops the rest of a short write.
+    """
+    return io.TextIOWrapper(
+        io.BufferedWriter(_BlockingFile(stream.fileno(), "w", closefd=False)),
+        stream.encoding,
+        errors="backslashreplace",
+        line_buffering=stream.line_buffering or stream.write_through,
+    )
 
 
 def print_line(text: str = "") -> None:

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 from cryptography import x509
+from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from protoblend.config.generations import get_generations, read_generations
@@ -208,7 +209,12 @@ class AccessRoutes:
         async def replace_certificates() -> None:
             validate_certificate_change(self._bundle, change)
             action = "certificates install" if change.server_key else "certificates renew"
-            audit = context.create_audit_entry(request, action, self._bundle.config.node.name)
+            detail = self._bundle.config.node.name
+            if change.server_key:
+                # A restore tells by it whether a replaced certificate was installed again.
+                leaf = x509.load_pem_x509_certificate(change.server_certificate.encode())
+                detail += f" {leaf.fingerprint(SHA256()).hex()}"
+            audit = context.create_audit_entry(request, action, detail)
             with contextlib.suppress(ProblemError):
                 if (
                     change.server_key

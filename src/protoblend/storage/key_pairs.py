@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import os
+import re
 from pathlib import Path
 
 import msgspec
@@ -17,6 +18,10 @@ from protoblend.runtime.ownership import write_owned_file
 
 logger = logging.getLogger(__name__)
 
+# A PEM block of any type of private key. One that is cut short ends with its file.
+PRIVATE_KEY_PATTERN = re.compile(
+    rb"-----BEGIN ([A-Z0-9 ]*PRIVATE KEY)-----.*?(?:-----END \1-----\r?\n?|\Z)", re.DOTALL
+)
 # Where releases before 0.3.1 kept the keys of an unfinished installation.
 _PENDING_FILE = "pending-keys.json"
 
@@ -58,6 +63,12 @@ def install_server_pair(bundle: NodeBundle, pair: KeyPair) -> None:
     _install_files(_list_server_files(bundle, pair), pending_path, pair)
 
 
+def encode_certificate_file(path: Path, chain_pem: bytes) -> tuple[bytes, int]:
+    """Return the content and mode that replace the certificates in `path`, and keep its keys."""
+    keys = _read_private_keys(path)
+    return chain_pem + keys, SECRET_MODE if keys else PUBLIC_MODE
+
+
 def change_certificates(bundle: NodeBundle, change: CertificateChange) -> None:
     """A certificate without a new key matches the present key, so one rename installs it."""
     files = bundle.config.files
@@ -66,9 +77,8 @@ def change_certificates(bundle: NodeBundle, change: CertificateChange) -> None:
         install_server_pair(bundle, KeyPair(change.server_certificate, change.server_key))
     else:
         texts[files.server_certificate] = change.server_certificate
-    _replace_files(
-        {bundle.resolve_path(name): (t.encode(), PUBLIC_MODE) for name, t in texts.items() if t}
-    )
+    chains = {bundle.resolve_path(name): text.encode() for name, text in texts.items() if text}
+    _replace_files({path: encode_certificate_file(path, item) for path, item in chains.items()})
 
 
 def finish_installation(bundle: NodeBundle) -> None:
@@ -148,10 +158,21 @@ def _list_server_files(bundle: NodeBundle, pair: KeyPair) -> _Files:
 def _list_pair_files(
     bundle: NodeBundle, pair: KeyPair, key_name: str, certificate_name: str
 ) -> _Files:
-    return {
-        bundle.resolve_path(key_name): (pair.key.encode(), SECRET_MODE),
-        bundle.resolve_path(certificate_name): (pair.certificate.encode(), PUBLIC_MODE),
-    }
+    """A file that holds a certificate and its key gets both again, whatever names lead to it."""
+    key_path, path = (
+        item.parent.resolve() / item.name
+        for item in map(bundle.resolve_path, (key_name, certificate_name))
+    )
+    key, chain = pair.key.encode(), pair.certificate.encode()
+    if path == key_path or _read_private_keys(path):
+        return {key_path: (key, SECRET_MODE)} | {path: (chain + key, SECRET_MODE)}
+    return {key_path: (key, SECRET_MODE), path: (chain, PUBLIC_MODE)}
+
+
+def _read_private_keys(path: Path) -> bytes:
+    with contextlib.suppress(FileNotFoundError):
+        return b"".join(match[0] for match in PRIVATE_KEY_PATTERN.finditer(path.read_bytes()))
+    return b""
 
 
 def _replace_files(new_files: _Files) -> None:

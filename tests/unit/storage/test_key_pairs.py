@@ -6,12 +6,15 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from protoblend.admin.provisioning import bundles, certificates
+from protoblend.admin.provisioning import bundles, certificates, renewal
+from protoblend.admin.provisioning.key_files import UNCONFIRMED_KEYS_FILE
 from protoblend.config.generations import Generations, create_generation
+from protoblend.config.key_pairs import load_public_key_pair
 from protoblend.config.node import NodeBundle, NodeFiles
 from protoblend.config.tls import NodeTls
-from protoblend.protocol.admin import KeyPair
+from protoblend.protocol.admin import CertificateChange, KeyPair
 from protoblend.storage import key_pairs
+from tests.cluster.test_refused_keys import set_node_options
 from tests.support.cluster import create_own_certificate
 
 
@@ -176,3 +179,47 @@ def test_only_the_directories_of_replaced_files_must_be_writable(cluster, tmp_pa
     )
     key_pairs.install_keys(bundle, issue_keys(cluster))
     assert {call.args[0].parent for call in write_file.call_args_list} == {key_directory}
+
+
+def renew_in_directory(cluster, bundle):
+    renewal.renew_certificates(cluster)
+
+
+def renew_with_unconfirmed_keys(cluster, bundle):
+    (bundle.directory / UNCONFIRMED_KEYS_FILE).touch()
+    renewal.renew_certificates(cluster)
+
+
+def create_renewal(cluster, bundle):
+    key = certificates.load_key(bundle.resolve_path(bundle.config.files.server_key))
+    authority = certificates.load_authority(cluster.directory)
+    leaf = authority.issue_certificate(key, "node1", [], certificates.SERVER_USAGES)
+    return CertificateChange(server_certificate=certificates.encode_certificates([leaf]).decode())
+
+
+@pytest.mark.parametrize("key_name", ["both.pem", "data/../both.pem", "link.key", "server.key"])
+@pytest.mark.parametrize(
+    "change_files",
+    [
+        renew_in_directory,
+        renew_with_unconfirmed_keys,
+        lambda c, bundle: key_pairs.change_certificates(bundle, create_renewal(c, bundle)),
+        lambda c, bundle: renewal.copy_renewed_certificates(bundle, create_renewal(c, bundle)),
+        lambda cluster, bundle: key_pairs.install_keys(bundle, issue_keys(cluster)),
+        lambda cluster, bundle: key_pairs.install_server_pair(bundle, issue_keys(cluster).server),
+    ],
+)
+def test_a_file_with_a_certificate_and_its_key_keeps_both(cluster, key_name, change_files):
+    directory = cluster.directory / "node1"
+    (directory / "data").mkdir()
+    (directory / "link.key").symlink_to(path := directory / "both.pem")
+    path.write_text("".join((directory / n).read_text() for n in ("server.key", "server.pem")))
+    old_certificates = certificates.load_certificates(path)
+    set_node_options(directory, files=NodeFiles(server_certificate="both.pem", server_key=key_name))
+    (bundle,) = bundles.list_bundles(cluster)
+    change_files(cluster, bundle)
+    assert load_public_key_pair(bundle)
+    (certificate,) = certificates.load_certificates(path)
+    assert certificate not in old_certificates
+    assert certificate.public_key() == certificates.load_key(path).public_key()
+    assert path.stat().st_mode & 0o777 == 0o600

@@ -55,6 +55,7 @@ from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.tokens import ADMIN_NAME, compute_verifier
 from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import SECRET_MODE
+from protoblend.storage.key_pairs import PRIVATE_KEY_PATTERN
 from protoblend.storage.parts import split_payload
 from protoblend.storage.segments import SegmentKey
 
@@ -96,8 +97,12 @@ async def create_backup(
     cluster = client.cluster
     with archives.create_archive(target, "backup", cluster) as archive:
         for name, source in _list_cluster_files(cluster).items():
-            if has_secrets or Path(name).name not in _SECRET_NAMES:
+            if has_secrets:
                 archive.writestr(CLUSTER_PREFIX + name, source.read_bytes())
+            elif Path(name).name not in _SECRET_NAMES:
+                # A file of certificates may also hold their key.
+                content = PRIVATE_KEY_PATTERN.sub(b"", source.read_bytes())
+                archive.writestr(CLUSTER_PREFIX + name, content)
         async with RetentionPin(client) as pin:
             state = decode_saved_state(await client.get_snapshot())
             download = RoundDownload(client, archive, state, pin)
@@ -145,9 +150,14 @@ def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Rest
                     os.chmod(archive.extract(name, scratch_directory), SECRET_MODE)
         backup_directory = scratch_directory / CLUSTER_PREFIX
         state = read_state(archive)
-        backup = BackupState(header.cluster_id, state)
+        cluster, origin = _find_old_clusters(
+            header, state, backup_directory, options.cluster_directory
+        )
+        backup = BackupState(header.cluster_id, state, origin)
         reader = HistoryReader(scratch_directory, options.ignored_directories, backup)
-        _read_old_clusters(reader, header, backup_directory, options.cluster_directory)
+        reader.read_named_cluster(cluster)
+        if origin is not None:
+            reader.read_earlier_cluster(origin)
         later = build_later_registry(reader)
         if not options.trusts_backup_tokens:
             later.require_every_change(
@@ -164,20 +174,16 @@ def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Rest
         return restoration
 
 
-def _read_old_clusters(
-    reader: HistoryReader,
+def _find_old_clusters(
     header: archives.ArchiveHeader,
+    state: ClusterState,
     backup_directory: Path,
     cluster_directory: Path | None,
-) -> None:
-    """Read `cluster_directory` first, or else the directory that the backup was made from."""
+) -> tuple[Cluster, Cluster | None]:
+    """Return the named cluster, and the backup's origin, which is also the default name."""
 
     def is_related(cluster: Cluster) -> bool:
-        if (
-            not header.cluster_id
-            and reader.backup
-            and _has_admin_token(cluster, reader.backup.state)
-        ):
+        if not header.cluster_id and _has_admin_token(cluster, state):
             return True
         return cluster.config.cluster_id == header.cluster_id or has_same_authority(
             cluster.directory, backup_directory
@@ -192,9 +198,7 @@ def _read_old_clusters(
         cluster = origin or _load_backup_cluster(backup_directory)
     elif not is_related(cluster := load_cluster(cluster_directory)):
         raise AdminError(f"{cluster.directory} is not the cluster that the backup was made of")
-    reader.read_named_cluster(cluster)
-    if origin is not None and origin.config.cluster_id == header.cluster_id:
-        reader.read_earlier_cluster(origin)
+    return cluster, origin if origin and origin.config.cluster_id == header.cluster_id else None
 
 
 def _has_admin_token(cluster: Cluster, state: ClusterState) -> bool:

@@ -9,6 +9,7 @@ from typing import Self
 import msgspec
 
 from protoblend.admin import archives
+from protoblend.admin.backup.listed_payloads import ListedPayloads
 from protoblend.admin.client.api import AdminClient
 from protoblend.control.archive.retention import get_oldest_manifest_round, list_payload_segments
 from protoblend.control.state.machine import ClosedRound, ClusterState
@@ -65,24 +66,20 @@ class RoundDownload:
         self._state = state
         self._pin = pin
         self._copied_keys: set[SegmentKey] = set()
-        self._unlisted_rounds: set[int] = set()
-        self._unlisted_keys: set[PayloadKey] = set()
         # The records of the latest manifest and of its base.
         self._records: dict[SegmentKey, dict[bytes, bytes]] = {}
 
     async def copy_rounds(self) -> None:
         """Copy the oldest round first, to stay ahead of retention."""
         lost_keys: set[PayloadKey] = set()
-        oldest_payload_round = self._state.oldest_payload_round
+        listed_payloads = ListedPayloads(oldest_payload_round := self._state.oldest_payload_round)
         for number, closed in self._state.list_stored_rounds():
             if number < get_oldest_manifest_round(self._state):
-                self._unlisted_rounds.add(number)
-            elif (manifest := await self._copy_manifest(number, closed)) is None:
-                self._unlisted_rounds.add(number)
+                continue
+            if (manifest := await self._copy_manifest(number, closed)) is None:
                 self.lost_rounds.append(number)
             elif number >= oldest_payload_round:
-                keys = [(number, digest) for digest in manifest.list_stored_digests()]
-                keys += self._list_unlisted_payloads(manifest)
+                keys = listed_payloads.add_manifest(manifest)
                 lost_keys |= await archives.download_uploads(self._get_records, self._archive, keys)
                 pairs = zip(manifest.site_ids, manifest.iterate_payload_keys(), strict=True)
                 if lost_keys and (site_ids := {site for site, key in pairs if key in lost_keys}):
@@ -97,15 +94,6 @@ class RoundDownload:
         records = await self._client.get_records(key, digests, skips_unreachable=True)
         self.has_unreachable_records |= len(records) < len(digests)
         return records
-
-    def _list_unlisted_payloads(self, manifest: Manifest) -> list[PayloadKey]:
-        """Return the uncopied payloads in the segments whose manifests are lost or deleted."""
-        if not self._unlisted_rounds:
-            return []
-        keys = {key for key in manifest.iterate_payload_keys() if key[0] in self._unlisted_rounds}
-        keys -= self._unlisted_keys
-        self._unlisted_keys |= keys
-        return sorted(keys)
 
     async def _copy_manifest(self, number: int, closed: ClosedRound) -> Manifest | None:
         if closed.manifest_digest is None:

@@ -28,16 +28,24 @@ from protoblend.protocol.errors import ProblemError
 class BackupState(NamedTuple):
     cluster_id: str
     state: ClusterState
+    # The directory that the backup was made from, if it still has that `cluster_id`.
+    origin: Cluster | None = None
 
 
 class History(NamedTuple):
     cluster: Cluster
-    # The newest one that was found.
-    registry: Registry
+    # Of the running cluster, its disks, its backup and its directories. The newest is first.
+    registries: Sequence[ClusterState | SavedRegistry]
     # None if no source is known to have every change.
     source: Literal["running", "disks"] | None
     # As in `Disks`.
     log_failures: Sequence[str] = ()
+    # False if the disks may lack the changes that need no checkpoint, such as joins.
+    has_whole_log: bool = True
+
+    @property
+    def registry(self) -> ClusterState | SavedRegistry:
+        return self.registries[0]
 
     @property
     def progress(self) -> int:
@@ -103,6 +111,8 @@ class HistoryReader:
 
     def _read_successors(self, source: History, *, is_later: bool) -> None:
         """`is_later` says that `source` is the named cluster, or one of its `successors`."""
+        # A cluster may also be linked through an earlier successor. Its direct link counts.
+        next_sources: list[tuple[History, bool]] = []
         for link in lineage.list_successors(source.cluster.directory):
             self.highest_round = max(self.highest_round, link.first_round)
             cluster = lineage.load_linked_cluster(source.cluster, link)
@@ -120,43 +130,60 @@ class HistoryReader:
             elif history and link.has_old_url and not link.was_source_running and not is_ignored:
                 self.earlier.append(history)
             if history:
-                self._read_successors(history, is_later=is_later and not is_ignored)
+                next_sources.append((history, is_later and not is_ignored))
+        for history, is_history_later in next_sources:
+            self._read_successors(history, is_later=is_history_later)
 
     def _read_history(self, cluster: Cluster, disks: Disks | None) -> History:
         registries: list[ClusterState | SavedRegistry] = []
-        if self.backup is not None and self.backup.cluster_id == cluster.config.cluster_id:
-            registries.append(self.backup.state)
+        if (backup := self.backup) and backup.cluster_id == cluster.config.cluster_id:
+            registries.append(backup.state)
+            if backup.origin and backup.origin.directory != cluster.directory:
+                with contextlib.suppress(ExpectedError, OSError):
+                    registries += filter(None, [load_saved_registry(backup.origin)])
         source: Literal["running", "disks"] | None = None
         try:
             if disks is None and (snapshot := asyncio.run(_request_snapshot(cluster))) is not None:
                 # A restore at the old addresses is repeated after the cluster has been stopped.
                 with contextlib.suppress(OSError):
-                    save_registry(cluster.directory, snapshot)
+                    save_registry(cluster, snapshot)
                 registries, source = [decode_saved_state(snapshot)], "running"
             else:
                 disks = disks or read_disks(cluster, [], self.scratch_directory)
                 registries = [*filter(None, [disks.state]), *registries]
                 for store in disks.stores:
                     self.highest_round = max([self.highest_round, *store.list_numbers("uploads")])
-                registries += filter(None, [load_saved_registry(cluster.directory)])
+                registries += filter(None, [load_saved_registry(cluster)])
         except (ExpectedError, OSError):
             # A damaged directory counts as a lost one, unless the operator has named it.
             if not self._histories:
                 raise
             disks = None
+        # A saved registry without a `cluster_id` may be a predecessor's, whose value is lower.
+        states = [item for item in registries if isinstance(item, ClusterState)]
+        generation = max((item.min_token_generation for item in states), default=0)
+        saved = (item for item in registries if isinstance(item, SavedRegistry))
+        registries = [*states, *(item for item in saved if item.min_token_generation >= generation)]
         # Only the registries of one cluster are ordered. The saved one lacks most site keys.
-        registry = max(
-            registries,
-            key=lambda item: (item.get_age_order(), item.operators_revision),
-            default=SavedRegistry(),
-        )
+        registries = sorted(registries, key=get_registry_order, reverse=True) or [SavedRegistry()]
         recorded_index = max((i for item in registries for i in item.checkpoint_digests), default=0)
-        if disks is not None and disks.has_every_revocation(registry, recorded_index):
+        if disks is not None and disks.has_every_revocation(registries[0], recorded_index):
             source = "disks"
         self.highest_round = max([self.highest_round, *map(get_highest_round, registries)])
-        history = History(cluster, registry, source, disks.log_failures if disks else ())
+        history = History(cluster, registries, source)
+        if disks is not None:
+            history = History(cluster, registries, source, disks.log_failures, disks.has_whole_log)
         self._histories[cluster.directory] = history
         return history
+
+
+def get_registry_order(registry: Registry) -> tuple[int, ...]:
+    """Return a key that is higher for a later registry of the same cluster."""
+    return *registry.get_age_order(), registry.operators_revision
+
+
+def get_feature_level(registry: ClusterState | SavedRegistry) -> int:
+    return registry.feature_level if isinstance(registry, ClusterState) else registry.format_version
 
 
 def get_highest_round(registry: Registry) -> int:

@@ -11,7 +11,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from protoblend.admin.backup.histories import History, HistoryReader, get_highest_round
+from protoblend.admin.backup.histories import (
+    History,
+    HistoryReader,
+    get_highest_round,
+    get_registry_order,
+)
 from protoblend.admin.backup.lineage import Link
 from protoblend.admin.backup.withdrawn_tokens import (
     TokenHolders,
@@ -57,6 +62,9 @@ class LaterRegistry(NamedTuple):
     highest_round: int
     # `registry` still has that token, because the site keys are sealed to it.
     is_admin_token_withdrawn: bool
+    # Of the server certificates and keys, as in the `KeyRecord` of any source.
+    replaced_fingerprints: set[str]
+    withdrawn_fingerprints: set[str]
 
     @property
     def is_complete(self) -> bool:
@@ -75,7 +83,7 @@ def build_later_registry(reader: HistoryReader) -> LaterRegistry:
     reader.require_linked_ignored_directories()
     named, sources = reader.named, _list_sources(reader)
     # A named cluster of which nothing could be read must not empty the registry.
-    base = named.registry
+    base: Registry = named.registry
     if not (base.sites or base.revision) and named.source is None and reader.backup:
         base = reader.backup.state
     registry, conflicts, differences = unite_withdrawals(base, sources)
@@ -86,11 +94,14 @@ def build_later_registry(reader: HistoryReader) -> LaterRegistry:
         if item.is_unknown
     ]
     successors = [(item.link, item.history) for item in reader.successors if item.history]
+    others = [*(history for _, history in successors), *reader.earlier]
+    records = [item.key_record for history in (named, *others) for item in history.registries]
+    records += [reader.backup.state.key_record] if reader.backup else []
     return LaterRegistry(
         registry,
         named,
         find_unshared_tokens(base, registry),
-        [*(history for _, history in successors), *reader.earlier],
+        others,
         [named, *(history for link, history in successors if not link.is_rehearsal)],
         conflicts,
         differences,
@@ -102,6 +113,8 @@ def build_later_registry(reader: HistoryReader) -> LaterRegistry:
         ),
         is_admin_token_withdrawn=ADMIN_NAME
         in find_recorded_withdrawals(registry, registry).operator_names,
+        replaced_fingerprints={key for item in records for key in item.replaced_fingerprints},
+        withdrawn_fingerprints={key for item in records for key in item.withdrawn_fingerprints},
     )
 
 
@@ -143,22 +156,28 @@ def unite_withdrawals(
 
 
 def _list_sources(reader: HistoryReader) -> list[Source]:
-    histories = [(item.history, item.link) for item in reader.successors if item.history]
-    sources = {
-        history.cluster.config.cluster_id: Source(
-            str(history.cluster.directory), history.registry, link
-        )
-        for history, link in [*histories, *((history, None) for history in reader.earlier)]
+    """Return one source for each `cluster_id`, although several directories may have it."""
+    histories = [item.history for item in reader.successors if item.history] + reader.earlier
+    links = {
+        item.history.cluster.config.cluster_id if item.history else item.link.cluster_id: item.link
+        for item in reader.successors
     }
+    sources: dict[str, Source] = {}
+    for history in histories:
+        cluster_id, registry = history.cluster.config.cluster_id, history.registry
+        if cluster_id not in reader.ignored_ids.values() and (
+            cluster_id not in sources
+            or get_registry_order(registry) > get_registry_order(sources[cluster_id].registry)
+        ):
+            name = str(history.cluster.directory)
+            sources[cluster_id] = Source(name, registry, links.get(cluster_id))
     # The history of the backup's own cluster is at least as new as the backup.
     if (backup := reader.backup) and backup.cluster_id not in (
         *sources,
         reader.named.cluster.config.cluster_id,
         *reader.ignored_ids.values(),
     ):
-        links = (item.link for item in reader.successors)
-        link = next((link for link in links if link.cluster_id == backup.cluster_id), None)
-        return [*sources.values(), Source("the backup", backup.state, link)]
+        return [*sources.values(), Source("the backup", backup.state, links.get(backup.cluster_id))]
     return list(sources.values())
 
 
@@ -271,6 +290,11 @@ def _describe_differences(
             [key for key in shared_ids if _has_other_settings(base, other, key)],
             f"Not kept: the other settings that {name} has for",
             "Correct them with `protoblend sites configure`.",
+        ),
+        (
+            {entry.detail for entry in own_entries if entry.action == "spaces replace"},
+            f"Not kept: the replacements of spaces that only {name} has",
+            "Repeat them with `protoblend spaces replace`.",
         ),
         (
             [item.token_id for key, item in other.join_tokens.items() if _is_lost(base, key)],

@@ -47,11 +47,12 @@ def recover_cluster(
     with open_scratch_directory(directory.resolve().parent) as scratch_directory:
         disks = read_disks(old_cluster, survivor_directories, scratch_directory)
         if disks.state is None:
-            raise AdminError(
+            reason = (
                 "no surviving disk holds an intact checkpoint; copy a surviving aggregator's "
                 "bundle with its data to this machine and pass it with --from, or run "
                 "`protoblend restore`"
             )
+            raise AdminError(". ".join([reason, *disks.log_failures]))
         reader = HistoryReader(scratch_directory, ignored_directories)
         reader.read_named_cluster(old_cluster, disks)
         later = build_later_registry(reader)

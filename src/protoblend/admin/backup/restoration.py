@@ -17,10 +17,12 @@ from msgspec.structs import replace
 
 from protoblend.admin.backup import lineage
 from protoblend.admin.backup.histories import History
+from protoblend.admin.backup.key_history import read_key_history
 from protoblend.admin.backup.later_registry import LaterRegistry
+from protoblend.admin.backup.listed_payloads import ListedPayloads
 from protoblend.admin.backup.restored_admin import replace_admin_token
 from protoblend.admin.backup.restored_bundles import write_restored_bundles
-from protoblend.admin.backup.restored_certificates import read_withdrawn_fingerprints
+from protoblend.admin.backup.state_rules import adopt_later_state, merge_key_records
 from protoblend.admin.backup.withdrawn_tokens import TokenHolders
 from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
@@ -31,7 +33,7 @@ from protoblend.control.state.commands import AuditRecord, CloseRound, RecordAud
 from protoblend.control.state.initial_state import choose_first_round, reserve_first_round
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.snapshots import encode_state
-from protoblend.protocol.rounds import Manifest
+from protoblend.protocol.rounds import Manifest, PayloadKey
 from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.runtime.files import sync_path
 from protoblend.storage.parts import read_stored_payload
@@ -93,21 +95,13 @@ def create_restored_cluster(
     if config is None:
         _require_stopped_nodes(old_cluster)
         config = replace(old_cluster.config, cluster_id=bundles.create_cluster_id())
-    state.adopt_registry(later.registry)
+    adopt_later_state(state, later)
     _audit_withdrawals(state, later.withdrawn)
     staging_directory = scratch_directory / "new"
     staging_directory.mkdir()
     other_directories = [history.cluster.directory for history in later.others]
     other_directories += filter(None, [source.backup_directory])
-    withdrawn_fingerprints = read_withdrawn_fingerprints(
-        [old_cluster.directory, *other_directories]
-    )
-    for registry in (state, *(history.registry for history in (later.named, *later.others))):
-        if isinstance(registry, ClusterState):
-            withdrawn_fingerprints.update(registry.key_record.withdrawn_fingerprints)
-    state.key_record = replace(
-        state.key_record, withdrawn_fingerprints=tuple(sorted(withdrawn_fingerprints))
-    )
+    key_history = read_key_history(later, [old_cluster.directory, *other_directories])
     cluster, notes = write_restored_bundles(
         old_cluster,
         other_directories,
@@ -115,7 +109,7 @@ def create_restored_cluster(
         staging_directory,
         config,
         source.survivor_directories,
-        withdrawn_fingerprints,
+        key_history,
     )
     if later.is_admin_token_withdrawn:
         replace_admin_token(state, staging_directory, old_cluster.directory)
@@ -142,9 +136,10 @@ def create_restored_cluster(
         state.room_type_valid_rounds = named_state.room_type_valid_rounds
     else:
         state.void_all_blends(state.round)
+    merge_key_records(state, later, key_history.withdrawn_fingerprints)
     snapshot = encode_state(state)
     bundles.write_restore_snapshot(cluster, snapshot)
-    save_registry(staging_directory, snapshot)
+    save_registry(cluster, snapshot)
     link = lineage.Link(
         directory=str(directory.resolve()),
         cluster_id=config.cluster_id,
@@ -155,7 +150,7 @@ def create_restored_cluster(
     )
     notes += _publish_directory(staging_directory, link, later.replaced)
     return Restoration(
-        load_cluster(directory),
+        load_cluster(link.directory),
         later,
         source.saved_at,
         first_lost_round,
@@ -208,13 +203,17 @@ def _check_rounds(state: ClusterState, store: SegmentStore) -> tuple[int | None,
     last_expired_round, incomplete_rounds, has_payloads = None, [], False
     # Until a round lacks a record, the payloads that later rounds refer to need no second check.
     is_complete = True
-    oldest_payload_round = state.oldest_payload_round
+    listed_payloads = ListedPayloads(oldest_payload_round := state.oldest_payload_round)
     for number, closed_round in state.list_stored_rounds():
         manifest = _load_manifest(state, store, number, closed_round.manifest_digest)
         is_intact = manifest is not None
         if number >= oldest_payload_round:
             has_payloads = has_payloads or bool(store.load_index(get_upload_segment(number)))
-            is_intact = manifest is not None and _has_payloads(store, manifest, is_complete)
+            if manifest is not None:
+                keys = listed_payloads.add_manifest(manifest)
+                is_intact = _has_payloads(
+                    store, keys if is_complete else list(manifest.iterate_payload_keys())
+                )
             is_complete &= is_intact
         is_retained = number >= state.oldest_upload_round
         if is_retained and closed_round.upload_count and not has_payloads:
@@ -233,11 +232,8 @@ def _load_manifest(
     return None if payload is None else msgspec.msgpack.decode(payload, type=Manifest)
 
 
-def _has_payloads(store: SegmentStore, manifest: Manifest, skips_references: bool) -> bool:
-    if skips_references:
-        groups = [(get_upload_segment(manifest.record.round), manifest.list_stored_digests())]
-    else:
-        groups = split_by_segment(manifest.iterate_payload_keys(), manifest.upload_count)
+def _has_payloads(store: SegmentStore, keys: list[PayloadKey]) -> bool:
+    groups = split_by_segment(keys, len(keys))
     return not any(store.find_missing(key, digests) for key, digests in groups)
 
 

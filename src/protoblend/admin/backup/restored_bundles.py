@@ -1,11 +1,12 @@
 """Writes a restored cluster's directory and bundles, with the old one's secrets and options."""
 
 import contextlib
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
+from protoblend.admin.backup.key_history import KeyHistory
 from protoblend.admin.backup.restored_certificates import keep_own_certificates
 from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.errors import AdminError
@@ -38,7 +39,7 @@ def write_restored_bundles(
     directory: Path,
     config: ClusterConfig,
     survivor_directories: Sequence[Path],
-    withdrawn_fingerprints: Collection[str],
+    key_history: KeyHistory,
 ) -> tuple[Cluster, list[str]]:
     """Return the cluster in `directory`, and notes for the operator.
 
@@ -86,7 +87,7 @@ def write_restored_bundles(
     for bundle in old_bundles:
         notes += _describe_dropped_options(bundle, cluster)
     notes += keep_own_certificates(
-        cluster, old_cluster, old_nodes, groups, survivor_directories, withdrawn_fingerprints
+        cluster, old_cluster, old_nodes, groups, survivor_directories, key_history
     )
     return cluster, notes + _describe_dropped_urls(old_cluster, cluster)
 

@@ -4,17 +4,17 @@ import contextlib
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from cryptography import x509
 
+from protoblend.admin.backup.key_history import KeyHistory
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.bundles import get_hosts
 from protoblend.admin.provisioning.handshakes import verify_handshake
-from protoblend.admin.provisioning.installation import TRUSTED_CERTIFICATES_FILE
 from protoblend.admin.provisioning.key_files import locate_key_files
 from protoblend.admin.provisioning.replacements import (
     compute_fingerprint,
@@ -23,9 +23,7 @@ from protoblend.admin.provisioning.replacements import (
     record_installation,
 )
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
-from protoblend.config.generations import list_dns_names
 from protoblend.config.node import NodeBundle, NodeFiles
-from protoblend.protocol.certificates import parse_withdrawal_names
 from protoblend.runtime.files import write_file
 
 
@@ -40,7 +38,7 @@ def keep_own_certificates(
     old_nodes: Sequence[Sequence[NodeBundle]],
     all_copies: Sequence[Sequence[NodeBundle]],
     survivor_directories: Sequence[Path],
-    withdrawn_fingerprints: Collection[str],
+    key_history: KeyHistory,
 ) -> list[str]:
     """Return notes for the operator. `old_nodes` has each node's bundles, the most current first.
 
@@ -48,18 +46,21 @@ def keep_own_certificates(
     A node takes the certificate of an old node at its public host, or else any that is valid there.
     """
     survivor_paths = {path.resolve() for path in survivor_directories}
-    pairs = {}
+    pairs, notes = {}, []
     for copies, group in zip(old_nodes, all_copies, strict=True):
-        pair = _find_own_pair(cluster, old_cluster, copies, survivor_paths)
+        pair = _find_own_pair(cluster, old_cluster, copies, survivor_paths, key_history)
         if pair:
             _trust_issuer(cluster, pair, group)
-        elif (served := _find_replaced_pair(cluster, old_cluster, copies[0])) and (
-            replacement := _find_own_pair(cluster, old_cluster, group, survivor_paths)
+        elif (served := _find_replaced_pair(cluster, old_cluster, copies[0], key_history)) and (
+            replacement := _find_own_pair(cluster, old_cluster, group, survivor_paths, key_history)
         ):
             # Only a node at another address has replaced it.
             pair = replacement if _trust_issuer(cluster, replacement, group) else served
+        elif served:
+            name = copies[0].config.node.name
+            notes.append(f"The certificate of the old {name} was replaced, and was not kept.")
         pairs[copies[0].config.node] = pair
-    own_pairs, notes = {}, []
+    own_pairs, withdrawn_fingerprints = {}, key_history.withdrawn_fingerprints
     for node, pair in pairs.items():
         if pair and list_fingerprints(_load_certificate(pair)).isdisjoint(withdrawn_fingerprints):
             own_pairs[node] = pair
@@ -93,17 +94,6 @@ def keep_own_certificates(
     ]
 
 
-def read_withdrawn_fingerprints(directories: Iterable[Path]) -> set[str]:
-    """Return those that the CA files of the cluster `directories` list."""
-    fingerprints = set[str]()
-    names = DEFAULT_FILES.ca_certificate, TRUSTED_CERTIFICATES_FILE
-    for directory, name in itertools.product(directories, names):
-        with contextlib.suppress(AdminError, OSError):
-            for certificate in certificates.load_certificates(directory / name):
-                fingerprints.update(parse_withdrawal_names(list_dns_names(certificate)))
-    return fingerprints
-
-
 def _describe_kept_certificate(certificate: x509.Certificate, node_names: list[str]) -> str:
     """A replacement that is later than every source leaves no trace in them."""
     return (
@@ -120,12 +110,16 @@ def _load_certificate(pair: _Pair) -> x509.Certificate:
 
 
 def _find_own_pair(
-    cluster: Cluster, old_cluster: Cluster, copies: Sequence[NodeBundle], survivor_paths: set[Path]
+    cluster: Cluster,
+    old_cluster: Cluster,
+    copies: Sequence[NodeBundle],
+    survivor_paths: set[Path],
+    key_history: KeyHistory,
 ) -> _Pair | None:
     """Return the first intact pair of another CA, and an expired one only if all have expired.
 
     A generated pair at a cluster directory's configured paths supersedes the directories after it.
-    A certificate is skipped if `cluster` has a record of its replacement that its directory lacks.
+    A certificate is skipped if a source has a record of its replacement that its directory lacks.
     A survivor's pair always counts, because the operator may have replaced it on that machine. It
     precedes one that starts no later, unless it has a record of a replacement.
     """
@@ -135,7 +129,7 @@ def _find_own_pair(
         is_survivor = bundle.directory in survivor_paths
         if (is_superseded or valid_pair) and not is_survivor:
             continue
-        replaced = _list_replaced_fingerprints(cluster, bundle, is_survivor)
+        replaced = _list_replaced_fingerprints(cluster, bundle, is_survivor, key_history)
         files = locate_key_files(old_cluster, bundle, is_read_only=True).config.files
         # A backup has the pair under the default names, wherever the node kept it.
         for pair in (_get_pair(bundle, files), _get_pair(bundle, DEFAULT_FILES)):
@@ -174,22 +168,26 @@ def _trust_issuer(cluster: Cluster, pair: _Pair, copies: Sequence[NodeBundle]) -
     return False
 
 
-def _find_replaced_pair(cluster: Cluster, old_cluster: Cluster, bundle: NodeBundle) -> _Pair | None:
+def _find_replaced_pair(
+    cluster: Cluster, old_cluster: Cluster, bundle: NodeBundle, key_history: KeyHistory
+) -> _Pair | None:
     """Return the pair of `bundle`, if it is of another CA and another directory has replaced it."""
     files = locate_key_files(old_cluster, bundle, is_read_only=True).config.files
     certificate = _load_intact_certificate(pair := _get_pair(bundle, files))
     if not certificate or certificates.load_authority(cluster.directory).has_issued(certificate):
         return None
-    replaced = _list_replaced_fingerprints(cluster, bundle, is_survivor=False)
+    replaced = _list_replaced_fingerprints(cluster, bundle, False, key_history)
     return pair if compute_fingerprint(certificate) in replaced else None
 
 
 def _list_replaced_fingerprints(
-    cluster: Cluster, bundle: NodeBundle, is_survivor: bool
+    cluster: Cluster, bundle: NodeBundle, is_survivor: bool, key_history: KeyHistory
 ) -> set[str]:
     known = set() if is_survivor else read_replacements(bundle.directory.parent)
     later = read_replacements(cluster.directory) - known
-    return {item.fingerprint for item in later if item.node_name == bundle.config.node.name}
+    name = bundle.config.node.name
+    logged = key_history.list_replaced_fingerprints(name, {item.fingerprint for item in known})
+    return logged | {item.fingerprint for item in later if item.node_name == name}
 
 
 def _load_intact_certificate(pair: _Pair) -> x509.Certificate | None:

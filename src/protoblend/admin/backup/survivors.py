@@ -3,18 +3,18 @@
 import asyncio
 import contextlib
 import functools
-import shutil
-import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
+from protoblend.admin.backup import disk_identity
 from protoblend.admin.backup.stored_log import open_stored_log
 from protoblend.admin.errors import AdminError
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, NodeBundle, load_node_bundle
+from protoblend.control.log.head_file import read_head_index
 from protoblend.control.log.interface import CompactedError
 from protoblend.control.log.record.chain import EMPTY_ENTRY
 from protoblend.control.log.record.entries import advance_digest, get_state_position, uses_record
@@ -22,7 +22,7 @@ from protoblend.control.log.record.files import RecordFiles
 from protoblend.control.log.sqlite_log import SqliteLog
 from protoblend.control.membership.disk.identity import MEMBER_DIRECTORY, Progress, read_disk_record
 from protoblend.control.membership.disk.level_4 import read_copied_entries
-from protoblend.control.state.commands import SealRound, decode_command
+from protoblend.control.state.commands import FEATURE_LEVEL_0_3_1, SealRound, decode_command
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.registry import Registry
 from protoblend.control.state.snapshots import decode_state
@@ -31,7 +31,7 @@ from protoblend.replication.voters import Membership, get_majority_size
 from protoblend.storage.parts import find_newest_checkpoint, iterate_stored_checkpoints
 from protoblend.storage.segments import SEGMENT_DIRECTORY, UNREADABLE_FILE_ERRNOS, SegmentStore
 
-_LOG_FILE = "commit-log.sqlite"
+_HEAD_FILE = "log-head"
 # A node of any release confirms these only once a majority has stored a checkpoint.
 _CHECKPOINTED_ACTIONS = {
     *("sites revoke", "sites rotate", "sites exclude", "sites delete"),
@@ -60,6 +60,8 @@ class Disks(NamedTuple):
     log_failures: Sequence[str] = ()
     # Yields the older checkpoints, oldest first, each with the log entries that follow it.
     iterate_earlier_states: Callable[[], Iterable[ClusterState]] = tuple
+    # False if the commit log may have had entries after `state`.
+    has_whole_log: bool = False
 
     def has_every_revocation(self, newest: Registry, recorded_index: int) -> bool:
         """Return whether the disks are sure to hold every confirmed revocation.
@@ -93,7 +95,7 @@ def get_change_time(registry: Registry) -> float:
 
 def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory: Path) -> Disks:
     """`directories` are bundles with their data, by default those in `cluster`."""
-    disks, log_failures = _open_disks(cluster, directories)
+    disks, log_failures = _open_disks(cluster, directories, scratch_directory)
     stores = [disk.store for disk in disks]
     found = {disk: item for disk in disks if (item := find_newest_checkpoint(disk.store))}
     if not found:
@@ -101,7 +103,10 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
     newest_disk, (log_index, payload) = max(found.items(), key=lambda pair: pair[1][0])
     state = decode_saved_state(payload)
     replay_log = functools.partial(_replay_log, cluster, disks, scratch_directory)
-    log_failures += replay_log(newest_disk, state, log_index)[1]
+    last_index, replay_failures = replay_log(newest_disk, state, log_index)
+    has_whole_log = not replay_failures and (
+        cluster.config.commit_log != "sqlite" or _has_reached_head(newest_disk, state, last_index)
+    )
 
     def iterate_earlier_states() -> Iterator[ClusterState]:
         numbers = [(n, disk) for disk in found for n in disk.store.list_numbers("checkpoint")]
@@ -120,7 +125,19 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
         len(intact_names & names) >= get_majority_size(len(names))
         for names in ({node.name for node in cluster.aggregators}, set(state.membership.voters))
     )
-    return Disks(stores, state, is_majority, log_index, log_failures, iterate_earlier_states)
+    log_failures += replay_failures
+    return Disks(
+        stores, state, is_majority, log_index, log_failures, iterate_earlier_states, has_whole_log
+    )
+
+
+def _has_reached_head(disk: _Disk, state: ClusterState, log_index: int) -> bool:
+    """Only the head file shows that a one-node cluster's log has not lost its end."""
+    with contextlib.suppress(OSError, ValueError):
+        if (path := disk.store.directory.parent / _HEAD_FILE).exists():
+            return read_head_index(path) <= log_index
+    # Releases before 0.3.1 wrote no such file.
+    return state.feature_level < FEATURE_LEVEL_0_3_1
 
 
 def _replay_log(
@@ -132,16 +149,10 @@ def _replay_log(
     log_index: int,
 ) -> tuple[int, list[str]]:
     """Apply the entries after `log_index`. Return the last index and `Disks.log_failures`."""
-    failures = []
+    failures: list[str] = []
     if cluster.config.commit_log == "sqlite":
-        # SQLite writes to a database that it opens after a crash, so it gets a copy.
-        with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
-            for path in checkpoint_disk.store.directory.parent.glob(f"{_LOG_FILE}*"):
-                try:
-                    shutil.copyfile(path, Path(directory, path.name))
-                except OSError as error:
-                    failures.append(f"Cannot read {path}: {error.strerror}.")
-            path = Path(directory, _LOG_FILE)
+        data_directory = checkpoint_disk.store.directory.parent
+        with disk_identity.copy_sqlite_log(data_directory, scratch_directory, failures) as path:
             log_index = asyncio.run(_apply_log(path, cluster.config.cluster_id, state, log_index))
         return log_index, failures
     # The log of a disk that `state` does not list may be that of another founding.
@@ -156,8 +167,10 @@ def _replay_log(
     return log_index, failures
 
 
-def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> tuple[list[_Disk], list[str]]:
-    """Also return a sentence on each failed disk, which counts as a lost one."""
+def _open_disks(
+    cluster: Cluster, directories: Sequence[Path], scratch_directory: Path
+) -> tuple[list[_Disk], list[str]]:
+    """Also return a sentence on each failed or foreign disk, which counts as a lost one."""
     own_directories = (cluster.get_bundle_directory(node.name) for node in cluster.aggregators)
     disks: dict[Path, _Disk] = {}
     names, failures = set(), []
@@ -176,8 +189,11 @@ def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> tuple[list[_Di
             try:
                 if not (candidate / SEGMENT_DIRECTORY).is_dir():
                     continue
-                if disk := _open_disk(bundle, path := candidate.resolve()):
+                path = candidate.resolve()
+                if disk := _open_disk(cluster, bundle, path, scratch_directory):
                     disks.setdefault(path, disk)
+                else:
+                    failures.append(f"Not read: {candidate}, which has another cluster's data.")
             except OSError as error:
                 if error.errno not in UNREADABLE_FILE_ERRNOS:
                     raise
@@ -188,15 +204,25 @@ def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> tuple[list[_Di
     return list(disks.values()), failures
 
 
-def _open_disk(bundle: NodeBundle, data_directory: Path) -> _Disk | None:
+def _open_disk(
+    cluster: Cluster, bundle: NodeBundle, data_directory: Path, scratch_directory: Path
+) -> _Disk | None:
     """Return None for another cluster's disk. Raises `OSError` if it cannot be listed."""
     record = None
     with contextlib.suppress(OSError):
         record = read_disk_record(data_directory)
-    if record is not None and record.cluster_id != bundle.config.cluster_id:
-        return None
     store = SegmentStore(data_directory / SEGMENT_DIRECTORY, is_read_only=True)
     store.list_numbers("checkpoint")
+    if record is not None:
+        cluster_id: str | None = record.cluster_id
+    else:
+        cluster_id = disk_identity.read_log_cluster_id(data_directory, scratch_directory)
+    if cluster_id not in (None, cluster.config.cluster_id):
+        return None
+    if cluster_id is None and (checkpoint := find_newest_checkpoint(store)):
+        state = decode_saved_state(checkpoint[1])
+        if not disk_identity.is_own_state(cluster, bundle, data_directory, state):
+            return None
     return _Disk(
         bundle.config.node.name, bundle.directory, store, record.progress if record else None
     )

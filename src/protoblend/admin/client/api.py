@@ -302,7 +302,7 @@ class AdminClient:
         """
         try:
             snapshot = await self.get_snapshot(site_keys="admin")
-            await asyncio.to_thread(save_registry, self.cluster.directory, snapshot)
+            await asyncio.to_thread(save_registry, self.cluster, snapshot)
         except (ProblemError, OSError) as error:
             logger.warning("The change is made, but %s is out of date: %s", REGISTRY_FILE, error)
 

@@ -41,8 +41,8 @@ from protoblend.protocol.certificates import (
     parse_revocation_names,
     parse_withdrawal_names,
 )
-from protoblend.runtime.files import PUBLIC_MODE
 from protoblend.runtime.ownership import write_owned_file
+from protoblend.storage.key_pairs import encode_certificate_file
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=2 * 365)
@@ -341,7 +341,7 @@ def get_generated_key(certificate: x509.Certificate) -> ec.EllipticCurvePublicKe
 
 
 def write_certificates(path: Path, certificates: Iterable[x509.Certificate]) -> None:
-    write_owned_file(path, encode_certificates(certificates), PUBLIC_MODE)
+    write_owned_file(path, *encode_certificate_file(path, encode_certificates(certificates)))
 
 
 def encode_key_pair(key: PrivateKeyTypes, chain: Iterable[x509.Certificate]) -> KeyPair:

@@ -23,6 +23,7 @@ from protoblend.config.generations import (
 from protoblend.config.node import NodeBundle, load_node_bundle
 from protoblend.protocol.admin import CertificateChange
 from protoblend.runtime.files import write_file
+from protoblend.runtime.ownership import write_owned_file
 from protoblend.storage.key_pairs import finish_installation
 
 _MAX_APPLE_VALIDITY = timedelta(days=825)
@@ -98,11 +99,12 @@ def renew_certificates(
             renewed[path] = [authority.issue_certificate(key, node.name, hosts, SERVER_USAGES)]
         if is_unconfirmed:
             unconfirmed_keys.update(keys)
-    for path, key in unconfirmed_keys.items():
-        certificates.write_key(path, key)
+    for path in unconfirmed_keys:
+        # The new modification time makes a copy of the changed files include the key.
+        write_owned_file(path, path.read_bytes())
     for path, chain in renewed.items():
         certificates.write_certificates(path, chain)
-    return sorted([*renewed, *unconfirmed_keys])
+    return sorted({*renewed, *unconfirmed_keys})
 
 
 def omit_own_server_files(

@@ -5,6 +5,7 @@ import errno
 import io
 import os
 import zipfile
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -12,7 +13,7 @@ import msgspec
 import pytest
 
 from protoblend.admin.backup import download
-from protoblend.admin.backup.backups import create_backup
+from protoblend.admin.backup.backups import RestoreOptions, create_backup, restore_backup
 from protoblend.admin.backup.scratch import open_scratch_directory
 from protoblend.admin.errors import AdminError
 from protoblend.control.archive.retention import list_retained_segments
@@ -20,6 +21,7 @@ from protoblend.control.state import commands
 from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.admin import RETENTION_PIN_SECONDS
 from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.rounds import Manifest
 from protoblend.protocol.uploads import compute_digest
 from protoblend.reporting.status import list_round_summaries
 
@@ -332,3 +334,57 @@ def test_a_file_system_that_refuses_modes_is_named_before_any_request(
     assert failure.value.filename == str(directory / "prod.zip")
     assert not list(directory.iterdir())
     client.get_snapshot.assert_not_called()
+
+
+@pytest.mark.parametrize("is_payload_lost", [False, True])
+def test_a_payload_that_only_later_rounds_name_is_copied_or_reported(
+    machine, prod, is_payload_lost
+):
+    """A recovery has kept only the first receipt of round 1."""
+    digests = {key: compute_digest(key.encode()) for key in "ab"}
+    machine.payloads |= {digests[key]: key.encode() for key in ("a" if is_payload_lost else "ab")}
+    for number, site_ids in ((1, "a"), (2, "ab"), (3, "ab")):
+        prod.close_round()
+        manifest = Manifest(
+            record=prod.state.unsealed_rounds.pop(number).record,
+            site_ids=list(site_ids),
+            sequences=[0] * len(site_ids),
+            digests=b"".join(digests[key] for key in site_ids),
+            payload_ages=bytes([number - 1] * len(site_ids)),
+        )
+        payload = msgspec.msgpack.encode(manifest)
+        machine.payloads[digest := compute_digest(payload)] = payload
+        prod.state.closed_rounds[number].manifest_digest = digest
+    requested_digests = []
+
+    async def get_records(key, digests):
+        requested_digests.extend(digests)
+        return [machine.payloads[digest] for digest in digests if digest in machine.payloads]
+
+    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client.get_snapshot.return_value = encode_state(prod.state)
+    client.list_rounds.return_value = list_round_summaries(prod.state)
+    result = asyncio.run(create_backup(client, path := machine.create_path("backup")))
+    assert [requested_digests.count(digest) for digest in digests.values()] == [1, 1]
+    assert result.lost_uploads == ({2: ["b"], 3: ["b"]} if is_payload_lost else {})
+    machine.restore_backup(path, prod, "host")
+    assert machine.restoration.incomplete_rounds == ([2, 3] if is_payload_lost else [])
+
+
+@pytest.mark.parametrize("name", ["node1/server.pem", "ca.pem"])
+@pytest.mark.parametrize("label", ["PRIVATE KEY", "EC PRIVATE KEY", "ENCRYPTED PRIVATE KEY"])
+def test_a_backup_without_secrets_omits_a_key_beside_a_certificate(machine, prod, name, label):
+    certificate = (prod.directory / name).read_text()
+    key = (prod.directory / "node1/server.key").read_text().replace("PRIVATE KEY", label)
+    (prod.directory / name).write_text(key + certificate + key, newline="\r\n")
+    client, path = create_pinning_client(machine, prod, lambda: None), machine.create_path("backup")
+    asyncio.run(create_backup(client, path, has_secrets=False))
+    assert key.splitlines()[1].encode() not in path.read_bytes()
+    with zipfile.ZipFile(path) as archive:
+        assert archive.read(f"cluster/{name}").decode().split() == certificate.split()
+
+
+def test_a_restore_can_replace_the_working_directory(machine, prod, backup, monkeypatch):
+    (directory := machine.create_path("restored")).mkdir()
+    monkeypatch.chdir(directory)
+    assert restore_backup(backup, Path(), RestoreOptions()).cluster.directory == directory

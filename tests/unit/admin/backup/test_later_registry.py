@@ -328,7 +328,7 @@ def test_an_old_copy_of_the_disks_is_no_proof(machine, prod, evidence):
     if evidence == "backup":
         backup = prod.create_backup()
     else:
-        save_registry(prod.directory, encode_state(prod.state))
+        save_registry(prod.cluster, encode_state(prod.state))
     prod.change_site("revoke", "a")
     prod.lose_disk()
     old_copy.rename(prod.data_directory)
@@ -343,7 +343,7 @@ def test_disks_that_lack_a_saved_rotation_are_an_old_copy(machine, prod, action)
     token = commands.TokenRecord("a", prod.state.get_next_generation("a"), bytes(16))
     fields = {"key_index": prod.state.site_key_count - 1, "tokens": [token], "cohorts": {}}
     prod.apply_command(commands.IssueTokens, action, "a", **fields)
-    save_registry(prod.directory, encode_state(prod.state))
+    save_registry(prod.cluster, encode_state(prod.state))
     prod.lose_disk()
     old_copy.rename(prod.data_directory)
     with pytest.raises(AdminError, match="cannot find every revocation"):

@@ -1,6 +1,7 @@
 """The certificates and node options of a restore from an incomplete or outdated directory."""
 
 import dataclasses
+import itertools
 import shutil
 from datetime import timedelta
 
@@ -13,7 +14,11 @@ from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.nodes import change_public_url
 from protoblend.admin.provisioning.renewal import issue_balancer_certificate
-from protoblend.admin.provisioning.replacements import read_served_fingerprints
+from protoblend.admin.provisioning.replacements import (
+    compute_fingerprint,
+    list_fingerprints,
+    read_served_fingerprints,
+)
 from protoblend.config.cluster import load_cluster
 from protoblend.config.generations import get_cutoff_time
 from protoblend.config.node import ConfigError, NodeFiles, load_node_bundle
@@ -283,3 +288,36 @@ def test_a_withdrawal_that_no_source_has_is_left_to_the_operator_to_check(prod, 
     assert f"serial number {certificate.serial_number:X}," in note
     assert "Check that you have not replaced or withdrawn it since the backup" in note
     assert "`protoblend certificates install --files-only`" in note
+
+
+def record_logged_installation(prod, old_paths, new_paths, has_fingerprint):
+    """Commit what a node does for `certificates install`. One of 0.4.0 audits only its name."""
+    old, new = (certificates.load_certificates(paths[0])[0] for paths in (old_paths, new_paths))
+    detail = f"node1 {compute_fingerprint(new)}" if has_fingerprint else "node1"
+    replaced = sorted(list_fingerprints(old))
+    prod.apply_command(RecordKeys, "certificates install", detail, replaced_fingerprints=replaced)
+
+
+@pytest.mark.parametrize(
+    ("own_names", "other_names", "has_fingerprint", "is_kept"),
+    [
+        ("a", "b", False, False),
+        ("a", "b", True, False),
+        ("aba", "", False, True),
+        ("aba", "", True, True),
+        ("aba", "b", True, False),
+        ("a", "ba", True, True),
+    ],
+)
+def test_the_commit_log_shows_a_replacement_from_another_directory(
+    prod, tmp_path, own_names, other_names, has_fingerprint, is_kept
+):
+    pairs = {name: create_own_certificate(tmp_path / name, "127.0.0.1") for name in "ab"}
+    for name in own_names:
+        install_files(load_cluster(prod.directory), *pairs[name])
+    for old_name, new_name in itertools.pairwise(own_names + other_names):
+        record_logged_installation(prod, pairs[old_name], pairs[new_name], has_fingerprint)
+    notes = restore_cluster(prod, tmp_path / "new").notes
+    served = (tmp_path / "new/node1/server.pem").read_bytes()
+    assert (served == pairs["a"][0].read_bytes()) == is_kept
+    assert ("The certificate of the old node1 was replaced, and was not kept." in notes) != is_kept
