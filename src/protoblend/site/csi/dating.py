@@ -9,10 +9,44 @@ from protoblend.site.csi.extractor import CsiExtractor, CsiRow
 from protoblend.site.csi.features import WINDOW_SECONDS
 from protoblend.site.csi.packets import MIN_UNIX_TIME, Packet
 
-# A row is live if it follows the previous one after the same time on both clocks, within this.
+# A row is live if its arrival is this close to that of a row without any delay.
 _MAX_LIVE_DELAY_SECONDS = 1.0
+# Far above the drift of a sensor's clock, in seconds for each second.
+_MAX_DRIFT = 0.001
+# A backlog that drains 2% faster than it fills is not steady for this long.
+_MIN_STEADY_SECONDS = 60.0
 # The largest error of all row times that a first packet with a wrong time may cause.
 _MAX_START_ERROR_SECONDS = 1.0
+
+
+class _DelayTracker:
+    """Tells live rows from a backlog by their lag: the time of arrival minus the sensor's time."""
+
+    def __init__(self, sensor_time: float) -> None:
+        self._sensor_time = sensor_time
+        # The lag of a live row, which is unknown at first.
+        self._live_lag = math.inf
+        # The first row since which the lag has been steady.
+        self._steady_lag, self._steady_time = time.monotonic() - sensor_time, sensor_time
+
+    def is_live(self, sensor_time: float) -> bool:
+        """Call this as each row arrives."""
+        lag, seconds = time.monotonic() - sensor_time, sensor_time - self._sensor_time
+        self._sensor_time = sensor_time
+        if seconds <= 0:
+            self._live_lag = math.inf
+        if seconds <= 0 or abs(lag - self._steady_lag) > _MAX_LIVE_DELAY_SECONDS:
+            self._steady_lag, self._steady_time = lag, sensor_time
+        # A larger lag may be a backlog, or else the sensor's clock has lost time.
+        min_seconds = WINDOW_SECONDS / 2 if lag < self._live_lag else _MIN_STEADY_SECONDS
+        if abs(lag - self._live_lag) <= _MAX_LIVE_DELAY_SECONDS:
+            step = _MAX_DRIFT * seconds
+            self._live_lag += min(max(lag - self._live_lag, -step), step)
+        elif sensor_time - self._steady_time >= min_seconds:
+            self._live_lag = lag
+        else:
+            return False
+        return True
 
 
 def extract_dated_rows(
@@ -26,15 +60,13 @@ def extract_dated_rows(
     4. The seconds since the first packet, without the time that a restart of the sensor took.
     """
     first_packet = next(packets)
-    previous_time, previous_arrival = first_packet.time, time.monotonic()
+    previous_time, delays = first_packet.time, _DelayTracker(first_packet.time)
     offset, has_rows = (start_time or 0) - first_packet.time, False
     for row in CsiExtractor().extract_rows(itertools.chain([first_packet], packets)):
-        arrival = time.monotonic()
         if start_time is None and row.time >= MIN_UNIX_TIME:
             seconds = row.time
         elif start_time is None and is_live:
-            delay = arrival - previous_arrival - (row.time - previous_time)
-            seconds = time.time() if abs(delay) <= _MAX_LIVE_DELAY_SECONDS else math.nan
+            seconds = time.time() if delays.is_live(row.time) else math.nan
         else:
             if start_time is not None and not has_rows:
                 _check_first_window(first_packet.time, row.time)
@@ -46,7 +78,7 @@ def extract_dated_rows(
                     )
                 offset += previous_time + WINDOW_SECONDS - row.time
             seconds = row.time + offset
-        previous_time, previous_arrival, has_rows = row.time, arrival, True
+        previous_time, has_rows = row.time, True
         yield row._replace(time=round(seconds, 3))
     if not has_rows:
         raise ValueError(f"the capture is shorter than the {WINDOW_SECONDS:g} s of one row")

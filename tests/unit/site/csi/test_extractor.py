@@ -1,6 +1,7 @@
 import functools
 import io
 import math
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -166,7 +167,36 @@ def test_only_rows_that_arrive_live_get_the_time_of_arrival(monkeypatch):
     monkeypatch.setattr(dating, "time", Clock())
     times = [row.time - 1.8e9 for row in dating.extract_dated_rows(deliver_packets(), is_live=True)]
     assert np.isnan(times[:4]).all()
-    assert np.allclose(times[5:], range(18, 30, 2), atol=0.1)
+    assert np.allclose(times[6:], range(20, 30, 2), atol=0.1)
+
+
+def list_live_times(monkeypatch, sensor_times, arrival_times):
+    monkeypatch.setattr(dating, "time", Mock(monotonic=Mock(side_effect=arrival_times)))
+    tracker = dating._DelayTracker(sensor_times[0])
+    return np.array([seconds for seconds in sensor_times[1:] if tracker.is_live(seconds)])
+
+
+@pytest.mark.parametrize("speed", [1.05, 1.5, 1000])
+def test_no_row_of_a_backlog_is_live(monkeypatch, speed):
+    times = np.r_[0, 8:2000:2]
+    arrivals = np.where(times < 20, times, np.maximum(times, 60 + (times - 20) / speed))
+    live_times = list_live_times(monkeypatch, times, arrivals)
+    assert live_times.tolist() == times[arrivals - times <= 1][1:].tolist()
+
+
+@pytest.mark.parametrize("rate", [1 - 2e-4, 1 + 2e-4])
+def test_a_drifting_sensor_stays_live(monkeypatch, rate):
+    times = np.r_[0, 8:20_000:2]
+    assert len(list_live_times(monkeypatch, times, times * rate)) == len(times) - 1
+
+
+@pytest.mark.parametrize(("step_seconds", "max_lost_count"), [(4295, 30), (-4295, 2)])
+def test_rows_are_live_again_after_the_sensors_clock_jumps(
+    monkeypatch, step_seconds, max_lost_count
+):
+    times = np.r_[0, 8:400:2]
+    live_times = list_live_times(monkeypatch, times, times + step_seconds * (times > 100))
+    assert len(live_times) == len(times) - 1 - max_lost_count
 
 
 def test_a_start_time_does_not_date_rows_after_a_restart():
