@@ -57,11 +57,10 @@ def parse_datetime(text: str, time_zone: tzinfo | None) -> datetime | date:
     if half_day == "PM" or (half_day == "AM" and hour == 12):
         hour = hour % 12 + 12 * (half_day == "PM")
     offset = clock["offset"] or ("Z" if clock["utc"] else "")
-    may_be_range = offset.startswith("-") and not (clock["second"] or clock["utc"])
     time = datetime.fromisoformat(
         f"{day}T{hour:02}:{fields['minute']}:{fields['second']}.{fields['fraction']}{offset}"
     )
-    if may_be_range and not (time_zone and time.astimezone(time_zone).hour == time.hour):
+    if _may_be_range(clock) and not (time_zone and time.astimezone(time_zone).hour == time.hour):
         raise AmbiguousInputError(
             "may be a range or have an offset. Give a range the columns `start` and `end`; for an "
             "offset, pass its zone as --time-zone"
@@ -80,7 +79,11 @@ def _split_date(text: str) -> tuple[date, str]:
     month = int(name) if name.isdecimal() else datetime.strptime(name, "%b").month
     if (separator := match.groupdict().get("unordered")) and day != month:
         if max(day, month) <= 12:
-            formats = (separator.join(order) + _describe_clock(rest) for order in _DATE_ORDERS)
+            if (clock_format := _describe_clock(rest)) is None:
+                raise AmbiguousInputError(
+                    "may have its day or its month first; write it like 2027-01-08 21:00+01:00"
+                )
+            formats = (separator.join(order) + clock_format for order in _DATE_ORDERS)
             raise AmbiguousInputError(
                 "may have its day or its month first; pass "
                 + " or ".join(f"--time-format {text!r}" for text in formats)
@@ -89,15 +92,21 @@ def _split_date(text: str) -> tuple[date, str]:
     return date(int(match["year"]), month, day), rest
 
 
-def _describe_clock(text: str) -> str:
-    """Return the format of `strptime` for the time of day `text`."""
+def _describe_clock(text: str) -> str | None:
+    """Return the format of `strptime` for the time of day `text`, if one reads all of it."""
+    if text and (not (clock := _CLOCK.fullmatch(text)) or _may_be_range(clock)):
+        return None
     hour = "%I" if re.search("[AaPp][Mm]", text) else "%H"
     for pattern, field in [
         (r"\d+:\d+", f"{hour}:%M"),
         (r"(?<=%M:)\d+", "%S"),
         (r"(?<=%S[.,])\d+", "%f"),
         (r"[AaPp][Mm]", "%p"),
-        (r"[-+]\d\d.*", "%z"),
+        (r"[-+]\d\d:?\d\d", "%z"),
     ]:
         text = re.sub(pattern, field, text, count=1)
-    return text[:40]
+    return None if re.search(r"\d", text) else re.sub(r"\s+", " ", text)[:40]
+
+
+def _may_be_range(clock: re.Match[str]) -> bool:
+    return (clock["offset"] or "").startswith("-") and not (clock["second"] or clock["utc"])

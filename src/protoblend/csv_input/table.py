@@ -42,7 +42,7 @@ _logger = logging.getLogger("protoblend.site")
 def format_raw_csi_message(format_name: str) -> str:
     return (
         f"the input is raw CSI in the format {format_name}, not rows of features. Pass `--csi "
-        f"{format_name}` to `site run`, or convert it with `protoblend csi features`"
+        f"{format_name}` to `site run`. For `evaluate`, label it as docs/csi.md shows"
     )
 
 

@@ -16,6 +16,8 @@ _UNITS_PER_SECOND = {"ms": 1e3, "millis": 1e3, "us": 1e6, "micros": 1e6, "ns": 1
 _UNITS_PER_SECOND |= dict.fromkeys(["s", "sec", "secs", "seconds"], 1.0)
 # The years 2001 and 5138. A smaller value is no Unix time, and a larger one has a smaller unit.
 _MIN_UNIX_SECONDS, _MAX_UNIX_SECONDS = 1e9, 1e11
+# A clock that starts in the year 2000 jumps to after 2023 when it is set.
+_YEAR_2000_SECONDS, _MIN_SET_CLOCK_SECONDS = (946_684_800, 978_307_200), 1.7e9
 # Spreadsheets round a Unix time to 10,000 s. A program's shortest notation is rarely that short.
 _MAX_RESOLUTION_SECONDS = 900
 _SPREADSHEET_EPOCH = datetime(1899, 12, 30)
@@ -27,7 +29,7 @@ _COMPACT_TIME = re.compile(r"(20\d{6})(\d{4}|\d{6}(?:\.\d+)?)")
 _NUMBER = re.compile(
     r"[-+]?(?=[.,]?\d)\d*(?:[.,](?P<decimals>\d*))?(?:[eE](?P<exponent>[-+]?\d+))?"
 )
-_UTC_SUFFIX = re.compile(r"(\dZ|UTC|GMT)\b")
+_UTC_SUFFIX = re.compile(r"(\dZ|UTC|GMT)\b(?!\s?[-+\u2212]0?[1-9])")
 # An hour of the next day: in a time of day by itself, or as `24:00` after a date.
 _LATE_HOUR = re.compile(r"^(2[4-9]|3\d|4[0-7])(?=:\d\d|$)|(?<=[ T])24(?=:00(:00)?(?![:.\d]))")
 
@@ -182,7 +184,11 @@ class TimeParser:
                 "may be a spreadsheet's day number or seconds; pass --time-format excel or "
                 "--time-format seconds"
             )
-        is_continued = self._is_uptime and value < 2 * previous_value
+        is_set = (
+            _YEAR_2000_SECONDS[0] <= previous_value / divisor < _YEAR_2000_SECONDS[1]
+            and seconds > _MIN_SET_CLOCK_SECONDS
+        )
+        is_continued = self._is_uptime and value < 2 * previous_value and not is_set
         self._last_number, self._is_uptime = value, seconds < _MIN_UNIX_SECONDS or is_continued
         if self._is_uptime:
             return Time(seconds, TimeKind.RELATIVE)

@@ -85,7 +85,7 @@ async def run_periodically(
     is_enabled: Callable[[], bool] = lambda: True,
 ) -> NoReturn:
     """Call `step` forever, with `interval_seconds` between calls. Log each new failure once."""
-    last_failure = None
+    last_failure: object = None
     while True:
         delay_seconds = max(interval_seconds, _MIN_RETRY_SECONDS)
         try:
@@ -96,9 +96,11 @@ async def run_periodically(
                 # A condition whose period divides the interval would otherwise never be met.
                 delay_seconds = min(delay_seconds, _TICK_SECONDS)
         except Exception as error:
-            if str(error) != last_failure:
+            # The message of an `OSError` may have the name of a temporary file.
+            failure = type(error), getattr(error, "errno", None) or str(error)
+            if failure != last_failure:
                 log_failure(f"{_get_step_name(step)} will be retried", error)
-            last_failure = str(error)
+            last_failure = failure
         await sleep_coarsely(delay_seconds)
 
 

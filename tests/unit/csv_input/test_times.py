@@ -119,6 +119,7 @@ def test_ambiguous_time_is_refused_and_the_advice_settles_it(
         ("time", "08/01/2027 14:25:00+01:00"),
         ("date,time", "08/01/2027,13:25"),
         ("date,time", "07/01/2027,37:25:00"),
+        ("time", "08/01/2027 1:25\u202fPM"),
     ],
 )
 def test_advised_format_gives_the_order_of_day_and_month(names, cells):
@@ -131,6 +132,24 @@ def test_advised_format_gives_the_order_of_day_and_month(names, cells):
 def test_uptime_stays_one_through_day_numbers_and_unix_times():
     values = [43830, 43831.5, 20270108, 999_999_999, 1_000_000_001, 1_799_414_700]
     assert read_times("time", *values) == [(value, RELATIVE) for value in values]
+
+
+@pytest.mark.parametrize(
+    "clock", ["9:00:00 PM GMT+9", "9:00 p.m.", "21:00-21:10", "09h30", "9 PM", "9:00 EST"]
+)
+def test_no_format_is_advised_that_ignores_a_part_of_the_time(clock):
+    with pytest.raises(AmbiguousInputError, match="month first; write it like"):
+        read_times("time", f"08/01/2027 {clock}")
+
+
+def test_an_offset_in_a_format_is_not_read_as_utc():
+    times = read_times("time", "08/01/2027 13:25 GMT+9", time_format="%d/%m/%Y %H:%M GMT+9")
+    assert times == [(TIME, NAIVE)]
+
+
+@pytest.mark.parametrize("factor", [1, 1000])
+def test_clock_that_starts_in_the_year_2000_gives_unix_times_once_it_is_set(factor):
+    assert read_times("time", 946_684_805 * factor, TIME * factor)[1] == (TIME, ABSOLUTE)
 
 
 def test_clock_that_is_set_after_boot_gives_unix_times():
