@@ -20,23 +20,25 @@ from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.store import SiteStore
 
 ROW_COUNT, BATCH_SIZE = 1_000_000, 1000
-# The rows fill a week, and the count changes every minute.
+# The rows fill a week.
 STEP_SECONDS, START_TIME = 0.6, 1_800_000_000
-# Name: the feature count, their decimals, and whether the labels arrive after the rows.
+# Name: the feature count, their decimals, whether the labels arrive after the rows, and how long
+# a count lasts.
 CASES = {
-    "samples of 64 floats": (64, 4, False),
-    "samples of 8 integers": (8, 0, False),
-    "rows and labels, 8 integers": (8, 0, True),
-    "rows and labels, 256 floats": (256, 4, True),
+    "samples of 64 floats": (64, 4, False, 60),
+    "samples of 8 integers": (8, 0, False, 60),
+    "rows and labels, 8 integers": (8, 0, True, 60),
+    "rows and labels, 256 floats": (256, 4, True, 60),
+    "rows and labels, 256 floats, a new count in each": (256, 4, True, 0.5),
 }
 
 
-def get_counts(times):
-    return ((times - START_TIME) // 60 % 21).astype(int)
-
-
-def run_case(feature_count, decimal_count, has_late_labels):
+def run_case(feature_count, decimal_count, has_late_labels, count_seconds):
     """Return the CPU seconds of adding and saving everything, and of one upload afterwards."""
+
+    def get_counts(times):
+        return ((times - START_TIME) // count_seconds % 21).astype(int)
+
     random, times = np.random.default_rng(0), START_TIME + STEP_SECONDS * np.arange(ROW_COUNT)
     seconds = 0.0
     with tempfile.TemporaryDirectory() as directory, SiteStore(directory) as store:

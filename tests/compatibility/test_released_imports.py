@@ -1,4 +1,4 @@
-"""Samples and imports that version 0.3.1 began, and that this version continues."""
+"""Samples and imports that an earlier version began, and that this version continues."""
 
 import pickle
 import random
@@ -18,6 +18,7 @@ from tests.unit.site.state.test_label_import import (
     draw_periods,
     get_labels,
     open_store,
+    record_rows,
 )
 
 TIMES = range(START, START + 4 * 3600, STEP_SECONDS)
@@ -59,8 +60,8 @@ pickle.dump((model.get_samples(), upload.sample_counts, upload.get_prototypes())
 """
 
 
-def run_released(program, argument):
-    command, environment = [sys.executable, "-c", program], create_released_environment("0.3.1")
+def run_released(program, argument, version="0.3.1"):
+    command, environment = [sys.executable, "-c", program], create_released_environment(version)
     return pickle.loads(
         subprocess.check_output(command, input=pickle.dumps(argument), env=environment)
     )
@@ -71,7 +72,8 @@ def draw_import(generator):
     return draw_periods(generator, TIMES.stop), source, generator.random() < 0.25
 
 
-def test_imports_follow_the_reference_model_through_the_upgrade(tmp_path):
+@pytest.mark.parametrize("version", ["0.3.1", "0.4.0"])
+def test_imports_follow_the_reference_model_through_the_upgrade(tmp_path, version):
     generator, rows = random.Random(0), np.full((len(TIMES), 8), np.pi, np.float32)
     rows[:, 0] = np.subtract(TIMES, START)
     sites = [
@@ -83,7 +85,9 @@ def test_imports_follow_the_reference_model_through_the_upgrade(tmp_path):
         )
         for index in range(10)
     ]
-    for (directory, *_), imports in zip(sites, run_released(_IMPORT_LABELS, sites), strict=True):
+    for (directory, *_), imports in zip(
+        sites, run_released(_IMPORT_LABELS, sites, version), strict=True
+    ):
         reference = ReferenceModel()
         for seconds in TIMES:
             reference.add_row(seconds)
@@ -99,6 +103,18 @@ def test_imports_follow_the_reference_model_through_the_upgrade(tmp_path):
                 except ValueError as error:
                     if "the earliest label is" not in str(error):
                         raise
+
+
+def test_line_of_0_4_0_keeps_its_rank_for_the_rows_after_its_import(tmp_path):
+    timetable, rows = [(START, START + 3600, 10)], np.float32([[0, *7 * [np.pi]]])
+    site = str(tmp_path), rows, np.float64([START]), [(timetable, "timetable", False)]
+    run_released(_IMPORT_LABELS, [site], "0.4.0")
+    with open_store(tmp_path) as store:
+        record_rows(store, [START + 1500, START + 3000])
+        add_labels(store, [(START + 1200, START + 2400, 3)], "staff")
+    with open_store(tmp_path) as store:
+        add_labels(store, timetable, "timetable")
+        assert get_labels(store) == {START: 10, START + 1500: 3, START + 3000: 10}
 
 
 @pytest.mark.parametrize("is_reset", [False, True])

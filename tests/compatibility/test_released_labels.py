@@ -1,9 +1,10 @@
-"""State directories of 0.3.0 and 0.3.1, with recorded rows, several label files and a blend."""
+"""State directories of 0.3.0 to 0.4.0, with recorded rows, several label files and a blend."""
 
 import json
 import shutil
 import subprocess
 import sys
+from unittest.mock import ANY
 
 import numpy as np
 import pytest
@@ -35,7 +36,8 @@ with SiteStore(sys.argv[1]) as store:
         "samples": [values.tolist() for values in store.model.get_samples()],
         "rows": rows,
         "blend": [store.blend.round, store.blend.classes, store.blend.get_prototypes().tolist()],
-        "upload": [upload.space, upload.classes, upload.sample_counts, upload.prototypes.hex()],
+        "upload": [upload.space, upload.classes, upload.sample_counts],
+        "prototypes": upload.prototypes.hex(),
         "names": store.settings.feature_names,
         "encoders": [store.encoder.space, encoder.space, encoder.encode([rows[0][1]]).tolist()],
     }))
@@ -67,7 +69,7 @@ def read_hour_labels(directory):
     return {hour: values[0] for hour, values in hour_labels.items()}
 
 
-@pytest.fixture(scope="module", params=["0.3.0", "0.3.1"])
+@pytest.fixture(scope="module", params=["0.3.0", "0.3.1", "0.4.0"])
 def version(request):
     return request.param
 
@@ -125,6 +127,9 @@ def test_state_opens_whole(directory, version):
     expected = describe_state(directory, create_released_environment(version))
     assert (len(expected["samples"][1]), len(expected["rows"])) == (60, len(HOURS))
     assert expected["blend"][1]
+    if version == "0.4.0":
+        # Its mask had no secret.
+        expected["prototypes"] = ANY
     for _ in range(2):
         assert describe_state(directory) == expected
         with SiteStore(directory) as store:
@@ -148,7 +153,7 @@ def test_each_file_still_corrects_its_own_labels(directory, version):
     assert read_hour_labels(directory) == {0: 0, 1: 7, 3: 3, 4: 4}
     # Version 0.3.0 did not store the label that `first.csv` gave this hour.
     import_file(directory, "wrong.csv", {5: 5}, "--replace")
-    restored = {1: 1} if version == "0.3.1" else {}
+    restored = {} if version == "0.3.0" else {1: 1}
     assert read_hour_labels(directory) == {0: 0, 3: 3, 4: 4, 5: 5} | restored
     import_file(directory, "first.csv", {0: 0, 1: 1, 2: 2})
     assert read_hour_labels(directory) == {hour: hour for hour in range(6)}

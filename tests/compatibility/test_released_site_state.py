@@ -50,6 +50,14 @@ def read_samples(directory):
         return store.model.get_samples()[0]
 
 
+def test_backup_has_every_sample_and_changes_no_file(directory, tmp_path):
+    files = {path: path.read_bytes() for path in directory.iterdir()}
+    run_cli("site", "backup", tmp_path / "backup", "--state", directory)
+    assert {path: path.read_bytes() for path in directory.iterdir()} == files
+    run_cli("site", "restore", tmp_path / "backup", "--state", tmp_path / "new")
+    assert np.array_equal(read_samples(tmp_path / "new"), read_samples(directory))
+
+
 def test_evicted_rows_are_not_learned_again(arguments, directory):
     expected = read_samples(directory)
     (directory / ".model.npz.k1ll3d_x").write_text("raw samples")

@@ -1,6 +1,7 @@
 """`protoblend site label`, `label-requests` and `reset`, which work on a site's state directory."""
 
 import os
+import re
 import time
 from datetime import UTC, datetime, tzinfo
 from pathlib import Path
@@ -26,10 +27,13 @@ from protoblend.errors import ExpectedError
 from protoblend.protocol.limits import CLASS_COUNT, MAX_REQUEST_COUNT
 
 if TYPE_CHECKING:
-    from protoblend.site.labels import LabelPeriods
+    from protoblend.site.labels import LabelPeriods, LabelResult
 
 # The period that `--now` labels.
 _RECENT_SECONDS = 60
+# With its id, the source of each `--now`. The source of a file is its quoted path.
+_NOW_SOURCE = "--now "
+_DESCRIPTOR_PATH = re.compile(r"/dev/stdin|/(dev|proc/[^/]+)/fd/\d+")
 _NO_ROWS = "no row. The agent's log says if the times of its rows are uncertain"
 
 StateOption = Annotated[
@@ -52,6 +56,10 @@ def label_rows(
             max=CLASS_COUNT - 1,
             help="In place of a file: the people who were in the room during the last minute.",
         ),
+    ] = None,
+    undone_id: Annotated[
+        int | None,
+        typer.Option("--undo", metavar="ID", help="Take back the `--now` that printed this id."),
     ] = None,
     max_hold_seconds: Annotated[
         float | None,
@@ -126,14 +134,23 @@ def label_rows(
     from protoblend.site.labels import DEFAULT_MAX_HOLD_SECONDS, LabelPeriods
 
     row_zone = parse_time_zone("--row-time-zone", row_time_zone)
-    if (input_path is None) == (current_count is None):
-        raise typer.BadParameter("pass either LABELS.csv or --now COUNT")
+    if [input_path, current_count, undone_id].count(None) != 2:
+        raise typer.BadParameter("pass one of LABELS.csv, --now COUNT and --undo ID")
+    if undone_id is not None:
+        _refuse_file_options(context, "--undo")
+        labels = LabelPeriods([], [], f"{_NOW_SOURCE}{undone_id}", replaces_source=True)
+        if not _submit_labels(state_directory, labels, row_zone).changed_sample_count:
+            print_notice(f"No sample of the last 7 days had its label from the id {undone_id}.")
+        return
     if input_path is None:
-        _refuse_file_options(context)
+        _refuse_file_options(context, "--now")
         end = time.time()
-        periods = [(end - _RECENT_SECONDS, end)]
-        periods = convert_to_wall_clock(periods, row_zone or UTC)
-        _submit_labels(state_directory, LabelPeriods(periods, [current_count or 0]), row_zone)
+        periods = convert_to_wall_clock([(end - _RECENT_SECONDS, end)], row_zone or UTC)
+        source = f"{_NOW_SOURCE}{(label_id := int(1000 * end))}"
+        _submit_labels(
+            state_directory, LabelPeriods(periods, [current_count or 0], source), row_zone
+        )
+        print_notice(f"To take this label back, pass --undo {label_id} in place of --now.")
         return
     columns = parse_column_options(
         label=label_column,
@@ -175,19 +192,27 @@ def label_rows(
         source=source,
         replaces_source=replace,
         # Two inputs of a pipe need not be versions of one file.
-        clears_gaps=input_path != "-",
+        clears_gaps=not _is_stream(input_path),
     )
     _submit_labels(state_directory, labels, row_zone)
 
 
-def _refuse_file_options(context: typer.Context) -> None:
+def _is_stream(path: str) -> bool:
+    """Whether `path` names no file of its own, as with `-`, `<(command)` or a named pipe."""
+    is_descriptor = path == "-" or _DESCRIPTOR_PATH.fullmatch(os.path.abspath(path))
+    return bool(is_descriptor) or not os.path.isfile(path)
+
+
+def _refuse_file_options(context: typer.Context, name: str) -> None:
     for option in context.command.params:
         is_set = context.params[option.name or ""] not in (option.default, ())
-        if is_set and option.opts[0] not in ("--state", "--now", "--row-time-zone"):
-            raise typer.BadParameter(f"{option.opts[0]} applies only to LABELS.csv, not to --now")
+        if is_set and option.opts[0] not in ("--state", name, "--row-time-zone"):
+            raise typer.BadParameter(f"{option.opts[0]} applies only to LABELS.csv, not to {name}")
 
 
-def _submit_labels(state_directory: Path, labels: "LabelPeriods", row_zone: tzinfo | None) -> None:
+def _submit_labels(
+    state_directory: Path, labels: "LabelPeriods", row_zone: tzinfo | None
+) -> "LabelResult":
     import msgspec
 
     from protoblend.csv_input.times import format_time
@@ -195,26 +220,32 @@ def _submit_labels(state_directory: Path, labels: "LabelPeriods", row_zone: tzin
 
     _require_site_state(state_directory)
     labels = msgspec.structs.replace(
-        labels, is_wall_clock=row_zone not in (None, UTC), has_utc_rows=row_zone == UTC
+        labels,
+        is_wall_clock=row_zone not in (None, UTC),
+        has_utc_rows=row_zone == UTC,
+        requires_match=True,
     )
     if (result := submit_labels(state_directory, labels)) is None:
         raise ExpectedError(
             f"the process that uses {state_directory} does not answer. The labels are queued, and "
-            "it imports them once it resumes or restarts"
+            "once it resumes or restarts, it imports them or logs why it cannot"
         )
     print_line(
         f"{result.matched_label_count:,} of {format_count(result.label_count, 'label')} matched "
         f"{format_count(result.matched_row_count, 'recorded row')}. "
         f"{format_count(result.changed_sample_count, 'sample')} changed."
     )
-    if result.label_count and not result.matched_label_count:
+    if result.has_no_match:
         span = result.recorded_span
-        subject = "They span" if labels.source else f"--now labels the last {_RECENT_SECONDS} s,"
+        is_now = (labels.source or "").startswith(_NOW_SOURCE)
+        subject = f"--now labels the last {_RECENT_SECONDS} s," if is_now else "They span"
         raise ExpectedError(
             f"no label matched. {subject} {format_time(labels.periods[0][0])} to "
             f"{format_time(labels.periods[-1][1])}, and the site has recorded "
             + (f"rows from {format_time(span[0])} to {format_time(span[1])}" if span else _NO_ROWS)
+            + ". No label was imported"
         )
+    return result
 
 
 def print_label_requests(

@@ -1,7 +1,9 @@
 """Labels that hold for periods of time, and the rows that they select. No I/O."""
 
 import itertools
+import math
 import os
+from datetime import UTC, datetime, tzinfo
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
@@ -9,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.site.arrays import Floats
 
 DEFAULT_MAX_HOLD_SECONDS = 900.0
 NO_LABEL = -1
@@ -29,6 +32,10 @@ class LabelResult(NamedTuple):
     # The times of the first and the last recorded row.
     recorded_span: tuple[float, float] | None
 
+    @property
+    def has_no_match(self) -> bool:
+        return bool(self.label_count) and not self.matched_label_count
+
 
 class LabelPeriods(msgspec.Struct, frozen=True):
     """One import. `source` identifies earlier imports, of which this may be a new version."""
@@ -46,6 +53,10 @@ class LabelPeriods(msgspec.Struct, frozen=True):
     unknown_indices: list[int] = []
     # Whether the user has stated that the times of the rows are in UTC.
     has_utc_rows: bool = False
+    # Whether each period ends with the next line or a limit, because its line gives no end.
+    has_open_ends: bool = False
+    # Whether the import changes nothing if none of its labels matches a row.
+    requires_match: bool = False
 
     def __post_init__(self) -> None:
         if len(self.periods) != len(self.labels):
@@ -110,9 +121,19 @@ def create_periods(
         is_valid[order[1:]] = (ends <= next_starts)[:-1] | (np.diff(values[order]) == 0)
         _require_all(is_valid, "its period overlaps an earlier one that has another label")
         ends = np.minimum(ends, next_starts)
-    periods = list(zip(starts[order].tolist(), ends.tolist(), strict=True))
+    # Adjacent periods share the object of their bound, which saves a fifth of the memory.
+    bounds = starts[order].tolist()
+    later_bounds = itertools.chain(itertools.islice(bounds, 1, None), [math.nan])
+    periods = [
+        (start, next_start if next_start == end else end)
+        for start, end, next_start in zip(bounds, map(float, ends), later_bounds, strict=False)
+    ]
     return LabelPeriods(
-        periods, values[order].astype(int).tolist(), _convert_source(source), bool(replaces_source)
+        periods,
+        values[order].astype(int).tolist(),
+        _convert_source(source),
+        bool(replaces_source),
+        has_open_ends=end_times is None,
     )
 
 
@@ -127,11 +148,28 @@ def convert_times(name: str, times: ArrayLike, count: int) -> NDArray[np.float64
     return values.astype(np.float64)
 
 
-def find_periods(periods: Coverage, times: NDArray[np.float64]) -> NDArray[np.intp]:
+def convert_periods(periods: Coverage | Floats) -> Floats:
+    """Return a `[period, 2]` array."""
+    if isinstance(periods, np.ndarray):
+        return periods
+    bounds = itertools.chain.from_iterable(periods)
+    return np.fromiter(bounds, np.float64, 2 * len(periods)).reshape(-1, 2)
+
+
+def find_periods(periods: Coverage | Floats, times: NDArray[np.float64]) -> NDArray[np.intp]:
     """Return the index of the period that holds each of `times`, or -1."""
-    starts, ends = np.reshape([*periods, (np.inf, -np.inf)], (-1, 2)).T
+    starts, ends = convert_periods(periods).T
     indices = np.searchsorted(starts, times, "right") - 1
-    return np.where(times < ends[indices], indices, -1)
+    return np.where(times < np.append(ends, -np.inf)[indices], indices, -1)
+
+
+def convert_from_wall_clock(times: Floats, time_zone: tzinfo) -> Floats:
+    """Return the Unix times at which a clock in `time_zone` first shows `times`, read as UTC."""
+    # A zone's offset changes at a multiple of 15 minutes.
+    steps, indices = np.unique(np.nan_to_num(times).clip(1e6, 1e11) // 900, return_inverse=True)
+    clock_times = (datetime.fromtimestamp(900 * step, UTC) for step in steps.tolist())
+    starts = np.array([time.replace(tzinfo=time_zone).timestamp() for time in clock_times])
+    return np.asarray(times + (starts - 900 * steps)[indices])
 
 
 def select_samples(

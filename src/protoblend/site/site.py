@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
+from datetime import tzinfo
 from os import PathLike
 from typing import Literal, Self
 
@@ -116,6 +117,7 @@ class Site:
             self._state = SavedModel(self._store)
             with self._state.lock_model() as model:
                 model.shares_unlabelled_mean = shares_unlabelled_mean
+            self._state.recover_rows()
             if isinstance(token, JoinToken):
                 token = Joiner(site_id, token, self.state_directory)
             self._client = AsyncSiteClient(
@@ -264,10 +266,13 @@ class Site:
         """While the sensor sends no rows, uploads have the status `no_data`."""
         self._rounds.is_sensor_silent = is_silent
 
-    def set_naive_times(self, has_naive_times: bool) -> None:
-        """Save whether the next rows' times are those of an unknown zone, read as UTC."""
+    def set_naive_times(self, has_naive_times: bool, time_zone: tzinfo | None = None) -> None:
+        """Save whether the next rows' times are those of an unknown zone, read as UTC.
+
+        `time_zone` is the zone of earlier such rows, which keeps them available for labels.
+        """
         with self._state.change_store() as store:
-            store.set_naive_times(has_naive_times)
+            store.set_naive_times(has_naive_times, time_zone)
 
     def save(self) -> None:
         """Write the new samples to the state directory. Raises `StateError`."""

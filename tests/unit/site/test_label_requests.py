@@ -1,6 +1,7 @@
 """The periods that a site asks about, and the commands that print and answer them."""
 
 import asyncio
+import re
 import time
 from datetime import datetime
 
@@ -184,6 +185,18 @@ async def test_now_labels_the_last_minute(create_site, tmp_path):
         await call_cli("label", "--now", count, "--state", tmp_path)
     features, labels, _ = site._store.model.get_samples()
     assert (features.tolist(), labels.tolist()) == (rows[5:].tolist(), [3] * 5)
+
+
+async def test_undo_takes_back_one_now_and_restores_the_label_before(create_site, tmp_path):
+    site, label_ids = create_site(), []
+    site.add_unlabelled_rows(draw_features([3] * 5, 0, 8), time.time() + np.r_[-10:0:2])
+    for count in (3, 13):
+        result = await call_cli("label", "--now", count, "--state", tmp_path)
+        label_ids.append(re.search(r"--undo (\d+)", result.stderr)[1])
+    for label_id, expected in zip(label_ids[::-1], [5 * [3], []], strict=True):
+        await call_cli("label", "--undo", label_id, "--state", tmp_path)
+        assert site._store.model.get_samples()[1].tolist() == expected
+    assert "No sample" in (await call_cli("label", "--undo", 1, "--state", tmp_path)).stderr
 
 
 @pytest.mark.parametrize("arguments", [[], ["a.csv", "--now", 1], ["--now", 21]])

@@ -2,16 +2,19 @@
 
 import asyncio
 import io
+import os
+import threading
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import pytest
 
-from protoblend import create_encoder
+from protoblend import StateError, create_encoder
 from protoblend.csv_input.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
-from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
+from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, LabelPeriods, create_periods
+from protoblend.site.state import maintenance, remote_calls
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
 from tests.support.cluster import run_cli, wait_until
@@ -196,6 +199,95 @@ async def test_piped_spot_counts_remove_no_labels_between_them(site, create_site
     expected = COUNTS.copy()
     expected[[1, 20]] = 7, 8
     assert get_labels(create_site()) == expected.tolist()
+
+
+@pytest.mark.parametrize("is_named_pipe", [False, True])
+async def test_pipe_with_a_path_is_no_new_version_of_a_file(
+    site, create_site, tmp_path, is_named_pipe
+):
+    site.close()
+    os.mkfifo(pipe_path := tmp_path / "pipe")
+    for indices in [1, 2], [0, 3]:
+        lines = [f"{STARTS[index]},{STARTS[index] + 360},{index}\n" for index in indices]
+        text, path = "start,end,label\n" + "".join(lines), "/dev/stdin"
+        if is_named_pipe:
+            threading.Thread(
+                target=(path := pipe_path).write_text, args=[text], daemon=True
+            ).start()
+        await asyncio.to_thread(run_cli, "site", "label", path, "--state", tmp_path, input=text)
+    assert get_labels(create_site()) == COUNTS.tolist()
+
+
+@pytest.mark.parametrize("trigger", ["delay", "close", "kill"])
+async def test_label_reaches_the_rows_that_are_recorded_after_it(create_site, monkeypatch, trigger):
+    monkeypatch.setattr(maintenance, "LABEL_DELAY_SECONDS", 0.1 if trigger == "delay" else 3600)
+    site = create_site()
+    site.add_labels(STARTS, [0, 1, 2, 3])
+    site.add_unlabelled_rows(FEATURES, TIMES)
+    if trigger == "kill":
+        site._store.row_history.sync_rows()
+        monkeypatch.setattr(site, "save_checkpoint", lambda: None)
+    if trigger != "delay":
+        site.close()
+        site = create_site()
+    await wait_until(lambda: get_labels(site) == COUNTS.tolist())
+
+
+@pytest.mark.parametrize("zone", ["Asia/Kolkata", "-08:00"])
+async def test_rows_without_an_offset_stay_correctable_once_the_agent_gets_their_zone(
+    call_agent, tmp_path, zone
+):
+    def import_file(labels, *options):
+        lines = "".join(f"{time},{label}\n" for time, label in zip(STARTS, labels, strict=True))
+        (path := tmp_path / "staff.csv").write_text("time,label\n" + lines)
+        run_cli("site", "label", path, "--state", tmp_path / "state", *options)
+
+    local_times = (TIMES + (19800 if zone == "Asia/Kolkata" else -28800)).astype("M8[s]")
+    await call_agent(format_rows(FEATURES[:-1], time=local_times[:-1]))
+    import_file([0, 13, "", 9], "--row-time-zone", zone)
+    await call_agent(format_rows(FEATURES[-1:], time=local_times[-1:]), "--time-zone", zone)
+    import_file([0, 1, 2, ""])
+    with SiteStore(tmp_path / "state") as store:
+        _, labels, times = store.model.get_samples()
+    assert (times.tolist(), labels.tolist()) == (TIMES[:18].tolist(), COUNTS[:18].tolist())
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [({"is_wall_clock": True}, "need no zone"), ({"requires_match": True}, "no label matched")],
+)
+def test_refusal_of_queued_labels_is_logged(tmp_path, monkeypatch, caplog, options, message):
+    monkeypatch.setattr(remote_calls, "RESULT_TIMEOUT_SECONDS", 0)
+    with SiteStore(tmp_path) as store:
+        store.set_encoder(create_encoder(8))
+        assert remote_calls.submit_labels(tmp_path, LabelPeriods([(0, 9)], [1], **options)) is None
+        remote_calls.answer_calls(store)
+    assert message in caplog.text
+
+
+async def test_failed_command_keeps_the_queued_labels_of_another_and_leaves_none_of_its_own(
+    site, create_site, tmp_path, monkeypatch
+):
+    def fail_save(*_):
+        raise StateError("the disk is full")
+
+    site.close()
+    with monkeypatch.context() as patch, SiteStore(tmp_path):
+        patch.setattr(remote_calls, "RESULT_TIMEOUT_SECONDS", 0)
+        assert not remote_calls.submit_labels(tmp_path, create_periods(STARTS, range(4), None, 900))
+    with monkeypatch.context() as patch:
+        patch.setattr(SiteStore, "save", fail_save)
+        with pytest.raises(StateError, match="the disk is full"):
+            remote_calls.submit_labels(tmp_path, create_periods([START], [9], None, 900))
+    site = create_site()
+    await wait_until(lambda: not remote_calls.list_calls(tmp_path))
+    assert get_labels(site) == COUNTS.tolist()
+
+
+def test_command_saves_no_state_without_a_model(tmp_path):
+    """An agent whose disk is mounted late would take it for another site's."""
+    assert remote_calls.submit_labels(tmp_path, LabelPeriods([(0, 9)], [1])).has_no_match
+    assert [path.name for path in tmp_path.iterdir()] == ["lock"]
 
 
 async def test_no_argument_makes_the_state_unwritable_or_unreadable(site, create_site):

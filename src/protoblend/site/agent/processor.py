@@ -193,4 +193,4 @@ class RowProcessor:
         self._time_kind, is_naive = kind, kind is TimeKind.NAIVE
         if is_naive != self._store.settings.has_naive_times:
             with contextlib.suppress(StateError):
-                self._site.set_naive_times(is_naive)
+                self._site.set_naive_times(is_naive, self._reader.options.time_zone)

@@ -97,7 +97,7 @@ def select_columns(samples: NDArray[np.void], indices: Integers) -> NDArray[np.v
     selected["features"] = rows = samples["features"][:, indices]
     selected["digest"] = compute_digests(rows)
     keys = compute_keys(rows, samples["time"], selected["digest"])
-    selected["key"] = np.where(_find_identified(samples), samples["key"], keys)
+    selected["key"] = np.where(find_identified(samples), samples["key"], keys)
     return selected
 
 
@@ -272,7 +272,7 @@ class _Editor:
         """`new` has distinct keys."""
         store = self._store
         is_coarse = find_coarse_rows(new["features"])
-        is_coarse[is_coarse] = ~_find_identified(new[is_coarse])
+        is_coarse[is_coarse] = ~find_identified(new[is_coarse])
         logged_labels = self._find_logged_labels(new, is_coarse)
         samples = _create_objects(new, self._find_blocks(new, is_coarse))
         # Such a row may be an evicted sample that had another key.
@@ -284,7 +284,9 @@ class _Editor:
         is_learned = (logged_labels == new["label"]) | (logged_labels >= MIN_UNKNOWN_LABEL)
         equal_rows = defaultdict[int, list[Sample]](list)
         for sample in self._samples.values() if is_coarse.any() else ():
-            equal_rows[sample.digest].append(sample)
+            # An identifier names another measurement than a coarse row without one.
+            if compute_member_keys(sample.key, sample.digest) == sample.key:
+                equal_rows[sample.digest].append(sample)
         # Corrections go first, so that no new sample evicts one under its old label.
         is_new = ~is_learned & (new["label"] != NO_LABEL)
         is_new |= (logged_labels == NO_LABEL) & (new["queue"] != NO_LABEL)
@@ -442,7 +444,7 @@ def _get_member_keys(samples: NDArray[np.void]) -> Integers:
     return compute_member_keys(samples["key"], samples["digest"])
 
 
-def _find_identified(samples: NDArray[np.void]) -> Booleans:
+def find_identified(samples: NDArray[np.void]) -> Booleans:
     """Mark the samples whose key is an identifier. Any other key starts like the digest."""
     return np.asarray((samples["key"] ^ samples["digest"]) & ~NARROW_TIME_MASK != 0)
 

@@ -8,7 +8,9 @@ import msgspec
 
 from protoblend.runtime.files import write_file
 from protoblend.site.errors import StateError
+from protoblend.site.model import SiteModel
 from protoblend.site.state.content import UNLABELLED_PREFIX, SiteContent
+from protoblend.site.state.migration import LegacyStateFiles
 from protoblend.site.state.record_log import RecordLog
 from protoblend.site.state.store import SiteStore
 from protoblend.site.state.unmerged import load_unmerged_logs, merge_unmerged_logs
@@ -23,8 +25,11 @@ def write_backup(directory: Path, path: Path) -> int:
         raise StateError(f"{path} is in the state directory; choose a file on another disk")
     # A starting agent saves the merged samples before it renames their files, so they go first.
     unmerged_logs, content = load_unmerged_logs(directory), SiteContent()
-    _import_payload(content, _encode_payload(RecordLog(directory).load()), directory)
+    if records := RecordLog(directory).load():
+        _import_payload(content, _encode_payload(records), directory)
+    LegacyStateFiles(directory).import_samples(content)
     merge_unmerged_logs(unmerged_logs, content)
+    _require_model(content, directory)
     payload = _encode_payload(content.export_records())
     write_file(path, _MAGIC + hashlib.sha256(payload).digest() + payload)
     return _count_samples(content)
@@ -46,11 +51,11 @@ def restore_backup(path: Path, directory: Path) -> int:
             )
         cutoff_times = store.outbox.cutoff_times
         _import_payload(store, payload, path)
-        assert store.model
+        model = _require_model(store, path)
         # This retires the directory's recorded rows, and would forget the order of the columns.
-        plan = store.settings.applied_plan
-        store.replace_model(store.model)
-        store.settings.applied_plan = plan
+        plan, table = store.settings.applied_plan, store.label_table
+        store.replace_model(model)
+        store.settings.applied_plan, store.label_table = plan, table
         store.reset(keeps_labels=True)
         for name, time in cutoff_times.items():
             store.outbox.cutoff_times[name] = max(time, store.outbox.cutoff_times.get(name, 0))
@@ -70,8 +75,12 @@ def _import_payload(content: SiteContent, payload: bytes, source: Path) -> None:
     # The file may come from anywhere, and `zipfile` raises many types for an invalid archive.
     except Exception as error:
         raise StateError(f"cannot use the state in {source}: {error}") from error
+
+
+def _require_model(content: SiteContent, source: Path) -> SiteModel:
     if content.model is None:
         raise StateError(f"{source} holds no site's state")
+    return content.model
 
 
 def _count_samples(content: SiteContent) -> int:

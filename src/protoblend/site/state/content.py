@@ -7,7 +7,7 @@ at a checkpoint. After a crash, the last blend is applied again. See journal/fla
 import dataclasses
 import hashlib
 from collections.abc import Iterator, Mapping
-from typing import Any, Literal, TypeVar
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -19,13 +19,8 @@ from protoblend.site.client.state import Outbox
 from protoblend.site.encoder import Encoder, FeatureEncoder, MissingEncoder
 from protoblend.site.model import SiteModel
 from protoblend.site.onnx_encoder import OnnxEncoder
-from protoblend.site.state.label_table import Batch, LabelTable
-from protoblend.site.state.label_upgrade import (
-    Layer,
-    ReleasedSource,
-    upgrade_layers,
-    upgrade_sources,
-)
+from protoblend.site.state.label_table import LabelTable, StatementChunk
+from protoblend.site.state.label_upgrade import upgrade_records
 from protoblend.site.state.row_history import RowLayout
 
 _Value = TypeVar("_Value")
@@ -34,7 +29,7 @@ _Value = TypeVar("_Value")
 _KEY_PREFIX = "site/"
 _HISTORY_PREFIX = "history/"
 UNLABELLED_PREFIX = "unlabelled/"
-_LABEL_BATCH_PREFIX = "label_batch_"
+_STATEMENTS_PREFIX = "label_statements_"
 _CHECKPOINT_PREFIXES = (UNLABELLED_PREFIX, _HISTORY_PREFIX)
 
 
@@ -84,6 +79,8 @@ class SiteContent:
         self.requested_starts: list[float] = []
         # See `RowHistory.expire_rows`.
         self.row_arrival_times: dict[int, float] = {}
+        # When a running site last updated them. It does so every hour.
+        self.row_scan_time: float | None = None
         # The records of each prefix at its last checkpoint. The next save renews an absent one.
         self._checkpoints: dict[str, dict[str, bytes]] = {}
         self._encoded_values: dict[str, tuple[object, str, bytes]] = {}
@@ -134,6 +131,7 @@ class SiteContent:
             ),
             "label_spans": self.label_table.latest_spans or None,
             "row_arrival_times": self.row_arrival_times or None,
+            "row_scan_time": self.row_scan_time,
             "requested_starts": self.requested_starts or None,
             "feature_names": self.settings.feature_names,
             "outbox": (
@@ -152,8 +150,7 @@ class SiteContent:
             rows = zip(upload.classes, upload.get_prototypes(), strict=True)
             values |= {f"prototype_{label}": row.tobytes() for label, row in rows}
         values |= {
-            f"{_LABEL_BATCH_PREFIX}{serial}": batch
-            for serial, batch in self.label_table.batches.items()
+            _STATEMENTS_PREFIX + name: part for name, part in self.label_table.chunks.items()
         }
         for name in self._encoded_values.keys() - values.keys():
             del self._encoded_values[name]
@@ -179,6 +176,7 @@ class SiteContent:
             self.settings.definitions = space.definitions
             self.settings.applied_plan = space.applied_plan
         self.row_arrival_times = decode_value("row_arrival_times", dict[int, float]) or {}
+        self.row_scan_time = decode_value("row_scan_time", float)
         self.requested_starts = decode_value("requested_starts", list[float]) or []
         # Version 0.2 stored the upload whole.
         self.upload = decode_value("upload", Upload)
@@ -190,7 +188,11 @@ class SiteContent:
         self.legacy_row_digests = values.get("released_row_digests")
         self.merged_digests = values.get("merged_digests", b"")
         self.model = self._import_model(records, values.get("onnx")) if records else None
-        self.label_table = _import_label_table(values, self.model)
+        self.label_table = _import_label_table(values)
+        if self.model:
+            self.label_table = upgrade_records(
+                values, self.label_table, self.model.sample_store.samples, self.requested_starts
+            )
         prefixes = _CHECKPOINT_PREFIXES if space else ()
         self._checkpoints = {prefix: _select_records(records, prefix) for prefix in prefixes}
         blend = decode_value("blend", Blend)
@@ -241,23 +243,18 @@ class _Snapshot(Mapping[str, bytes]):
         return len(self._keys)
 
 
-def _import_label_table(values: Mapping[str, bytes], model: SiteModel | None) -> LabelTable:
+def _import_label_table(values: Mapping[str, bytes]) -> LabelTable:
     decode = msgspec.msgpack.decode
-    if model and "label_sources" in values:
-        # Version 0.3.0 also stored a source that is no string.
-        sources = decode(values["label_sources"], type=dict[Any, ReleasedSource])
-        sources = {str(name): source for name, source in sources.items()}
-        return upgrade_sources(sources, model.sample_store.samples)
-    batches = {
-        int(name.removeprefix(_LABEL_BATCH_PREFIX)): decode(content, type=Batch)
+    table = LabelTable.from_chunks(
+        decode(content, type=StatementChunk)
         for name, content in values.items()
-        if name.startswith(_LABEL_BATCH_PREFIX)
-    }
-    table = LabelTable(dict(sorted(batches.items())))
+        if name.startswith(_STATEMENTS_PREFIX)
+    )
     if spans := values.get("label_spans"):
-        table = table._replace(latest_spans=decode(spans, type=dict[str, tuple[float, float]]))
-    hours = [content for name, content in values.items() if name.startswith("label_hour_")]
-    return upgrade_layers(table, [decode(content, type=list[Layer]) for content in hours])
+        return dataclasses.replace(
+            table, latest_spans=decode(spans, type=dict[str, tuple[float, float]])
+        )
+    return table
 
 
 def _select_records(records: Mapping[str, bytes], prefix: str) -> dict[str, bytes]:

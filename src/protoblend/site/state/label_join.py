@@ -1,7 +1,6 @@
-"""Derives samples by joining the table of imported labels with the recorded rows, on their time."""
+"""Derives a site's samples from its table of statements and its rows. No I/O."""
 
-import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -9,43 +8,60 @@ from numpy.typing import NDArray
 
 from protoblend.site.arrays import Booleans, Floats, Integers
 from protoblend.site.labels import NO_LABEL, select_samples
-from protoblend.site.model import SiteModel
+from protoblend.site.samples.keys import find_coarse_rows
 from protoblend.site.samples.label_log import MIN_UNKNOWN_LABEL
-from protoblend.site.samples.store import SampleStore, create_samples
-from protoblend.site.state.row_history import RowHistory
+from protoblend.site.samples.store import SampleStore, find_identified
+from protoblend.site.state.label_table import LabelTable
 
-_BATCH_SIZE = 1024
+# Yields batches of the usable rows at some times: their indices in those times, and their samples.
+RowReader = Callable[[Floats], Iterable[tuple[Integers, NDArray[np.void]]]]
 
 
 class JoinedRows(NamedTuple):
-    """Recorded rows in order of time, and the retained samples that are among them."""
+    """The rows of whole hours in order of time, and the retained samples that are among them."""
 
     times: Floats
     # 0 for a row that could not be read.
     keys: Integers
     digests: Integers
+    is_ambiguous: Booleans
     samples: NDArray[np.void]
-    # The index of each sample's row.
+    # The index of each sample's row, ascending.
     row_indices: Integers
+
+    def find_matchable_rows(self) -> Booleans:
+        """An ambiguous row gives no new sample, but a label can contradict one that it has."""
+        is_matchable = ~self.is_ambiguous
+        is_matchable[self.row_indices] = True
+        return is_matchable
+
+
+def find_stated_samples(table: LabelTable, samples: NDArray[np.void]) -> Booleans:
+    """Mark the `samples` that have their label from a statement in `table`."""
+    order, is_stated = samples["time"].argsort(), samples["is_direct"] == 0
+    is_stated[order] &= (
+        table.find_labels(samples["time"][order])["label"] == samples["label"][order]
+    )
+    return np.asarray(is_stated)
 
 
 def join_samples(
-    store: SampleStore, history: RowHistory, times: Floats, all_times: Floats
-) -> JoinedRows:
-    """Find the samples of the rows at `times`, which are some of `all_times`. Raises `OSError`.
+    store: SampleStore, times: Floats, digests: Integers, all_times: Floats
+) -> tuple[NDArray[np.void], Integers]:
+    """Return the samples of the rows at `times`, which are some of `all_times`, and their indices.
 
-    A sample without the time of a recorded row belongs to the first row with its values.
+    A sample without the time of a recorded row belongs to the first row with its values, unless an
+    identifier says that it is another measurement with the same coarse values.
     """
-    keys, digests = np.zeros((2, len(times)), np.int64)
-    for indices, rows in _read_rows(history, times):
-        keys[indices], digests[indices] = rows["key"], rows["digest"]
     samples = store.samples
+    if not len(times):
+        return samples[:0], digests
     row_indices = times.searchsorted(samples["time"]).clip(max=len(times) - 1)
-    is_joined = (times[row_indices] == samples["time"]) & (
-        digests[row_indices] == samples["digest"]
-    )
+    is_joined = times[row_indices] == samples["time"]
+    is_joined &= digests[row_indices] == samples["digest"]
     is_untimed = np.isnan(samples["time"]) | (samples["key"] == samples["digest"])
     is_untimed &= ~np.isin(samples["time"], all_times)
+    is_untimed &= ~(find_identified(samples) & find_coarse_rows(samples["features"]))
     is_candidate = np.isin(digests, samples["digest"][is_untimed])
     is_candidate[row_indices[is_joined]] = False
     candidates = np.flatnonzero(is_candidate)[::-1]
@@ -55,48 +71,47 @@ def join_samples(
             row_indices[index], is_joined[index] = row_index, True
     # Several identifiers may name one row.
     row_indices, indices = np.unique(row_indices[is_joined], return_index=True)
-    return JoinedRows(
-        times, keys, digests, samples[np.flatnonzero(is_joined)[indices]], row_indices
-    )
+    return samples[np.flatnonzero(is_joined)[indices]], row_indices
+
+
+def state_direct_labels(table: LabelTable, rows: JoinedRows) -> LabelTable:
+    """Add the labels that only samples know. `add_samples` gave them after the last import."""
+    times, labels = rows.times[rows.row_indices], rows.samples["label"]
+    is_direct = (table.find_labels(times)["label"] != labels) | (rows.samples["is_direct"] != 0)
+    return table.add_direct_labels(times[is_direct], labels[is_direct])
 
 
 def derive_samples(
-    model: SiteModel, history: RowHistory, rows: JoinedRows, labels: Integers, is_matched: Booleans
+    table: LabelTable, rows: JoinedRows, store: SampleStore, read_rows: RowReader
 ) -> tuple[SampleStore, int]:
-    """Return the model's samples under the rows' `labels`, and how many of them have changed.
+    """Return `store` with the samples that `table` gives `rows`, and how many have changed. Pure.
 
-    Only rows with `is_matched` become new samples. Raises `OSError`.
+    Each label and hour has as many samples as the limit allows. The rows that `store` has learned
+    go first, so that a repeated call changes nothing.
     """
-    times, keys, digests, samples, row_indices = rows
+    times, keys, digests, is_ambiguous, samples, row_indices = rows
+    labels = np.maximum(table.find_labels(times)["label"], NO_LABEL).astype(np.int64)
+    # If two labels disagree about an ambiguous row, either may be wrong.
+    is_contradicted = is_ambiguous[row_indices] & (labels[row_indices] != samples["label"])
+    labels[row_indices[is_contradicted]] = NO_LABEL
+    samples = samples.copy()
     samples["label"], samples["time"] = labels[row_indices], times[row_indices]
     np.copyto(samples["key"], keys[row_indices], where=samples["key"] == samples["digest"])
     samples["is_direct"] = False
-    store, changed_count = model.sample_store.set_labels(samples)
+    store, changed_count = store.set_labels(samples)
 
     # An evicted sample still counts toward the limit of its label and hour.
     logged_labels = store.find_logged_labels(keys, digests)
     is_learned = (logged_labels == labels) | (logged_labels >= MIN_UNKNOWN_LABEL)
-    is_candidate = (is_learned | is_matched) & (keys != 0) & ~np.isin(keys, store.samples["key"])
+    is_candidate = (is_learned | ~is_ambiguous) & (keys != 0) & ~np.isin(keys, store.samples["key"])
     is_learned[row_indices] = is_candidate[row_indices] = True
     indices = np.flatnonzero(is_candidate & (labels != NO_LABEL))
     # Rows with one key are one measurement.
     indices = np.sort(indices[np.unique(keys[indices], return_index=True)[1]])
     is_selected = select_samples(times[indices], labels[indices], is_learned[indices])
     indices = indices[is_selected & ~is_learned[indices]]
-    for batch, new in _read_rows(history, times[indices]):
+    for batch, new in read_rows(times[indices]):
         new["label"] = labels[indices[batch]]
-        store, added_count = store.set_labels(new[[*map(model.can_encode, new["features"])]])
+        store, added_count = store.set_labels(new)
         changed_count += added_count
     return store, changed_count
-
-
-def _read_rows(history: RowHistory, times: Floats) -> Iterator[tuple[Integers, NDArray[np.void]]]:
-    """Yield batches of the rows at `times`: their indices in it, and their samples."""
-    timed_rows = history.read_rows(times)
-    while batch := list(itertools.islice(timed_rows, _BATCH_SIZE)):
-        row_times, rows = map(np.array, zip(*batch, strict=True))
-        indices = times.searchsorted(row_times).clip(max=len(times) - 1)
-        samples = create_samples(rows, np.zeros(len(rows)), row_times, is_direct=False)
-        # A slot may have been overwritten since its time was read.
-        is_current = times[indices] == row_times
-        yield indices[is_current], samples[is_current]

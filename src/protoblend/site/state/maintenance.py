@@ -1,10 +1,13 @@
 """A site's schedule: its periodic writes, and its polls for calls from other processes."""
 
 import asyncio
+import contextlib
 import logging
 from pathlib import Path
 
+from protoblend.site.errors import StateError
 from protoblend.site.state.remote_calls import answer_call, list_calls
+from protoblend.site.state.row_history import SCAN_INTERVAL_SECONDS
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
 
@@ -13,7 +16,10 @@ ROW_WRITE_INTERVAL_SECONDS = 30.0
 # The interval grows from the first to the second, because a bus may lose power after an hour.
 CHECKPOINT_INTERVALS_SECONDS = 1800.0, 86400.0
 _CHECKPOINT_INTERVAL_RATIO = 12
-EXPIRY_INTERVAL_SECONDS = 3600.0
+EXPIRY_INTERVAL_SECONDS = SCAN_INTERVAL_SECONDS
+# Earlier labels reach an hour's rows once it has had no new row for this long. Its samples then
+# spread over the hour, instead of being its first rows.
+LABEL_DELAY_SECONDS = 300.0
 _POLL_INTERVAL_SECONDS = 1.0
 
 _logger = logging.getLogger("protoblend.site")
@@ -25,14 +31,27 @@ async def run_maintenance(state: SavedModel, store: SiteStore) -> None:
         _write_checkpoints(state),
         _write_rows(state, store),
         _expire_rows(state),
+        _label_new_rows(state, store),
         _poll_directory(state, store),
     )
 
 
 async def _expire_rows(state: SavedModel) -> None:
+    def expire_and_save() -> None:
+        state.expire_rows()
+        with contextlib.suppress(StateError):
+            state.save()
+
     while True:
-        await asyncio.to_thread(state.expire_rows)
         await asyncio.sleep(EXPIRY_INTERVAL_SECONDS)
+        await asyncio.to_thread(expire_and_save)
+
+
+async def _label_new_rows(state: SavedModel, store: SiteStore) -> None:
+    while True:
+        await asyncio.sleep(LABEL_DELAY_SECONDS / 10)
+        if store.row_history and (hours := store.row_history.take_new_hours(LABEL_DELAY_SECONDS)):
+            await asyncio.to_thread(state.label_new_rows, hours)
 
 
 async def _write_checkpoints(state: SavedModel) -> None:

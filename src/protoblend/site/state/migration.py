@@ -1,5 +1,6 @@
 """Reads the three state files of version 0.1, and renames them once their content is stored."""
 
+import contextlib
 import hashlib
 import logging
 import math
@@ -18,6 +19,7 @@ from protoblend.site.encoder import convert_features
 from protoblend.site.errors import StateError
 from protoblend.site.model import SiteModel
 from protoblend.site.samples.store import create_samples
+from protoblend.site.state.content import SiteContent
 from protoblend.site.state.record_log import archive_file
 
 _Content = TypeVar("_Content")
@@ -38,13 +40,22 @@ class LegacyStateFiles:
         # A file that appears later, as on a disk that is mounted late, is left for the next start.
         self._names = [name for name in LEGACY_FILE_NAMES if os.path.lexists(directory / name)]
 
-    def read_model(self) -> SiteModel | None:
-        return self._read_file("model.npz", SiteModel.load)
+    def import_samples(self, content: SiteContent) -> None:
+        """Give `content` the model of these files, or its samples if it has one."""
+        if not (model := self._read_file("model.npz", SiteModel.load)):
+            return
+        if content.model:
+            # After a downgrade, version 0.1 may have learned more samples.
+            with contextlib.suppress(ValueError):
+                content.model.add_samples(*model.get_samples())
+        else:
+            content.model = model
+            content.legacy_row_digests = self._read_row_digests(len(model.get_samples()[1]))
 
     def read_client_state(self) -> tuple[str, Outbox, Blend | None] | None:
         return self._read_file("client.sqlite", read_state_file)
 
-    def read_row_digests(self, sample_count: int) -> bytes | None:
+    def _read_row_digests(self, sample_count: int) -> bytes | None:
         """Return the sorted 8-byte digests of the rows that the agent learned.
 
         A model of `sample_count` samples that has evicted none recognizes its own. The digests

@@ -6,6 +6,7 @@ file, which the holder replaces with a result file.
 
 import contextlib
 import glob
+import logging
 import os
 import time
 from collections.abc import Callable
@@ -29,13 +30,32 @@ _LABELS_PREFIX, _QUERY_PREFIX = "labels-", "query-"
 
 _Result = TypeVar("_Result")
 
+_logger = logging.getLogger("protoblend.site")
+
+
+class _SaveError(OSError):
+    """Unlike a `StateError`, it ends `answer_call` without a result."""
+
 
 def submit_labels(directory: Path, labels: LabelPeriods) -> LabelResult | None:
     """Import and save `labels`, here or in the site that holds `directory`. Raises `StateError`.
 
     Returns None if that site does not answer in time. The labels then stay queued for it.
     """
-    return _wait_for_result(_write_call(directory, _LABELS_PREFIX, labels), LabelResult)
+    path = _write_call(directory, _LABELS_PREFIX, labels)
+    try:
+        result = _wait_for_result(path, LabelResult)
+    except BaseException:
+        # A command that has failed must not take effect later.
+        with contextlib.suppress(OSError):
+            path.unlink()
+        raise
+    if result is None and not path.exists():
+        raise StateError(
+            f"the process that uses {directory} has not confirmed the labels; see its log, and "
+            "import them again"
+        )
+    return result
 
 
 def submit_query(directory: Path, query: RequestQuery) -> RequestList | None:
@@ -56,8 +76,13 @@ def answer_call(
     path: Path,
     add_labels: Callable[[LabelPeriods], LabelResult],
     list_requests: Callable[[RequestQuery], RequestList],
+    *,
+    is_own: bool = False,
 ) -> None:
-    """Raises `OSError`. After a crash the call is answered again, which changes nothing."""
+    """Raises `OSError`. After a crash the call is answered again, which changes nothing.
+
+    A refusal is logged unless the call `is_own`, because its sender may have stopped waiting.
+    """
     result: LabelResult | RequestList | str
     try:
         if path.name.startswith(_QUERY_PREFIX):
@@ -66,15 +91,27 @@ def answer_call(
             result = add_labels(msgspec.msgpack.decode(path.read_bytes(), type=LabelPeriods))
     except (ValueError, StateError) as error:
         result = str(error)
+    if not is_own and isinstance(result, str):
+        _logger.error("the call %s has failed: %s", path.name, result)
+    elif not is_own and isinstance(result, LabelResult) and result.has_no_match:
+        _logger.error("the call %s has failed: no label matched a recorded row", path.name)
     path.unlink()
     write_file(path.with_suffix(".result"), msgspec.msgpack.encode(result))
 
 
-def answer_calls(store: SiteStore) -> None:
-    """Answer for a `store` that no site uses. Raises `OSError`."""
+def answer_calls(store: SiteStore, own_path: Path | None = None) -> None:
+    """Answer for a `store` that no site uses. Raises `OSError`.
+
+    If the state cannot be saved, the calls of others stay queued, since `store` may be closed next.
+    """
 
     def save_state(result: _Result) -> _Result:
-        store.save()
+        # An empty state would look like another site's to an agent whose disk was mounted late.
+        if store.model:
+            try:
+                store.save()
+            except StateError as error:
+                raise _SaveError(str(error)) from error
         return result
 
     for path in list_calls(store.directory):
@@ -82,6 +119,7 @@ def answer_calls(store: SiteStore) -> None:
             path,
             lambda labels: save_state(import_labels(store, labels)),
             lambda query: save_state(issue_requests(store, query)),
+            is_own=path == own_path,
         )
 
 
@@ -102,7 +140,9 @@ def _wait_for_result(path: Path, result_type: type[_Result]) -> _Result | None:
             return None
         try:
             with SiteStore(path.parent, is_temporary=True) as store:
-                answer_calls(store)
+                answer_calls(store, path)
+        except _SaveError as error:
+            raise StateError(str(error)) from error
         except DirectoryLockedError:
             time.sleep(_RESULT_POLL_SECONDS)
     result = msgspec.msgpack.decode(result_path.read_bytes())

@@ -7,7 +7,9 @@ See journal/late-labels.md.
 """
 
 import contextlib
+import errno
 import glob
+import itertools
 import logging
 import math
 import os
@@ -29,6 +31,8 @@ from protoblend.site.state.record_log import archive_file
 FILE_NAME = "rows.bin"
 FORMAT_VERSION = 1
 RETENTION_SECONDS = 7 * 86400
+# How often a running site calls `expire_rows`, and saves the result.
+SCAN_INTERVAL_SECONDS = 3600.0
 MAX_SIZE_BYTES = 32_000_000
 # The magic, the format version and the feature count.
 _HEADER = struct.Struct("<6sHI")
@@ -49,7 +53,7 @@ class RowLayout(NamedTuple):
     indices: tuple[int, ...]
 
 
-class _Row(NamedTuple):
+class RecordedRow(NamedTuple):
     time: float
     features: NDArray[np.float32]
     is_ambiguous: bool = False
@@ -77,7 +81,12 @@ class RowHistory:
         self.added_count = self._synced_count = 0
         self._live_rows = LiveRowTracker()
         # Each row and, if it is live, the time from which the clock has advanced to it.
-        self._pending_rows: list[tuple[_Row, float | None]] = []
+        self._pending_rows: list[tuple[RecordedRow, float | None]] = []
+        # By hour: the monotonic time of its last added row, until `take_new_hours`.
+        self._new_hours: dict[float, float] = {}
+        self._added_hours: set[float] = set()
+        # Converts the times of the obsolete file's rows, if they are to be kept.
+        self._convert_times: Callable[[NDArray[np.float64]], NDArray[np.float64]] | None = None
         self._lock, self._write_lock = threading.Lock(), threading.Lock()
         self._has_failed = self._has_new_file = False
 
@@ -93,6 +102,10 @@ class RowHistory:
             # A clock is not set back twice within a batch, so the rows are in no order.
             order = np.argsort(times, kind="stable")
             rows, times = rows[order], times[order]
+        hours = set((times[np.isfinite(times)] // 3600).tolist())
+        with self._lock:
+            self._new_hours |= dict.fromkeys(hours, time.monotonic())
+            self._added_hours |= hours
         for features, seconds in zip(rows, times.tolist(), strict=True):
             if not math.isfinite(seconds):
                 continue
@@ -102,11 +115,20 @@ class RowHistory:
                     continue
                 self._last_interval = self._get_interval(seconds)
                 self.added_count += 1
-                row = _Row(seconds, features.astype("<f4"))
+                row = RecordedRow(seconds, features.astype("<f4"))
                 self._pending_rows.append((row, self._live_rows.advance_time(seconds, now)))
             # Only the rows that wait for a retry need the whole buffer.
             if len(self._pending_rows) > self._max_pending_count // (1 if self._has_failed else 8):
                 self.write_rows()
+
+    def take_new_hours(self, min_idle_seconds: float) -> list[float]:
+        """Return the hours with rows since the last call, but none for `min_idle_seconds`."""
+        with self._lock:
+            max_time = time.monotonic() - min_idle_seconds
+            hours = [hour for hour, seconds in self._new_hours.items() if seconds <= max_time]
+            for hour in hours:
+                del self._new_hours[hour]
+        return hours
 
     def write_rows(self) -> None:
         """Write the added rows. A failure is logged, and the next call retries the latest ones."""
@@ -153,28 +175,37 @@ class RowHistory:
     def read_unambiguous_rows(self, times: NDArray[np.float64]) -> Iterator[NDArray[np.float32]]:
         """Yield the features of those rows at `times` that a label can match."""
         rows = (x for x in self._read_slots(map(self._get_interval, times)) if not x.is_ambiguous)
-        return (features for _, features in self._select_columns(rows))
+        return (row.features for row in self._select_columns(rows))
 
     def read_rows(self, times: NDArray[np.float64]) -> Iterator[tuple[float, NDArray[np.float32]]]:
         """Yield the time and the features of the rows at `times`, which `read_times` returned."""
+        return (row[:2] for row in self.read_marked_rows(times))
+
+    def read_marked_rows(self, times: NDArray[np.float64]) -> Iterator[RecordedRow]:
+        """Like `read_rows`, but also tell whether the clock has passed a row's time twice."""
         return self._select_columns(self._read_slots(map(self._get_interval, times)))
 
     def find_ambiguous_rows(self, times: NDArray[np.float64]) -> NDArray[np.bool_]:
         """Mark those of `times` that the clock has passed twice. Their labels fit no known row."""
-        rows = self._read_slots(map(self._get_interval, times))
-        return np.isin(times, [row.time for row in rows if row.is_ambiguous])
+        return np.isin(
+            times, [row.time for row in self.read_marked_rows(times) if row.is_ambiguous]
+        )
 
     def list_rows(self) -> Iterator[tuple[float, NDArray[np.float32]]]:
         """Yield every time and row in order of the slots, without writing. Raises `OSError`."""
-        yield from self._select_columns(self._read_slots(None))
-        yield from [(row.time, row.features) for row, _ in self._pending_rows]
+        yield from (row[:2] for row in self._select_columns(self._read_slots(None)))
+        if not self._has_failed:
+            yield from [(row.time, row.features) for row, _ in self._pending_rows]
 
-    def expire_rows(self, arrival_times: Mapping[int, float]) -> dict[int, float]:
+    def expire_rows(
+        self, arrival_times: Mapping[int, float], max_earlier_time: float = math.inf
+    ) -> dict[int, float]:
         """Erase the rows and archives that have been stored for `RETENTION_SECONDS`.
 
         A recording's rows have earlier times than the device, so the retention starts when this
         method first finds a row of their hour. `arrival_times` has that time for each hour, and the
-        result replaces it. Raises `OSError`.
+        result replaces it. The rows of an earlier process arrived by `max_earlier_time`, also if it
+        was killed before it noted their hour. Raises `OSError`.
         """
         self.write_rows()
         now, remaining = float(time.time()), dict[int, float]()
@@ -190,7 +221,9 @@ class RowHistory:
                 for indices, times in self._scan_slots(file.fileno(), 0, self._slot_count):
                     hours, expired_hours = np.nan_to_num(times).clip(-1e15, 1e15) // 3600, []
                     for hour in map(int, np.unique(hours)):
-                        arrival_time, end_time = arrival_times.get(hour, now), (hour + 1) * 3600
+                        max_time = now if hour in self._added_hours else max_earlier_time
+                        arrival_time = arrival_times.get(hour, min(now, max_time))
+                        end_time = (hour + 1) * 3600
                         # The device's clock may have been behind when the rows arrived.
                         start_time = max(arrival_time, end_time if end_time < now else -math.inf)
                         if now - start_time < RETENTION_SECONDS:
@@ -214,9 +247,14 @@ class RowHistory:
             ]
         return layout
 
-    def mark_file_obsolete(self) -> None:
-        """Neither read nor write the present file. `archive_obsolete_file` renames it."""
-        self._is_file_obsolete = os.path.lexists(self._path)
+    def mark_file_obsolete(
+        self, convert_times: Callable[[NDArray[np.float64]], NDArray[np.float64]] | None = None
+    ) -> None:
+        """Neither read nor write the present file. `archive_obsolete_file` renames it.
+
+        With `convert_times`, it then copies the rows into a new file, at the converted times.
+        """
+        self._is_file_obsolete, self._convert_times = os.path.lexists(self._path), convert_times
 
     @contextlib.contextmanager
     def archive_obsolete_file(self) -> Iterator[None]:
@@ -229,9 +267,27 @@ class RowHistory:
                 archive_path.rename(self._path)
             raise
         self._is_file_obsolete = False
+        if archive_path and self._convert_times:
+            try:
+                self._copy_rows(archive_path, self._convert_times)
+            except OSError as error:
+                _logger.error("later labels will not match the rows in %s: %s", archive_path, error)
+
+    def _copy_rows(
+        self, path: Path, convert_times: Callable[[NDArray[np.float64]], NDArray[np.float64]]
+    ) -> None:
+        with self._write_lock, path.open("rb") as source:
+            if source.read(_HEADER.size) != self._header:
+                return
+            with self._open_file() as descriptor:
+                for indices, times in self._scan_slots(source.fileno(), 0, self._slot_count):
+                    for index, seconds in zip(indices, convert_times(times).tolist(), strict=True):
+                        if row := self._read_slot(source.fileno(), int(index)):
+                            self._write_slot(descriptor, row._replace(time=seconds))
+        self.sync_rows()
 
     def _set_layout(self, layout: RowLayout) -> None:
-        self._layout = layout
+        self._layout, self._column_indices = layout, np.array(layout.indices)
         self._header = _HEADER.pack(b"PBROWS", FORMAT_VERSION, layout.column_count)
         # The CRC-32 of the rest, the Unix time and the features.
         self._slot_format = struct.Struct(f"<Id{4 * layout.column_count}s")
@@ -247,7 +303,7 @@ class RowHistory:
     def _get_offset(self, interval: int) -> int:
         return _HEADER.size + interval % self._slot_count * self._slot_format.size
 
-    def _read_slot(self, descriptor: int, interval: int) -> _Row | None:
+    def _read_slot(self, descriptor: int, interval: int) -> RecordedRow | None:
         """Return the row in the slot of `interval`, with all columns. It may be another week's."""
         slot = os.pread(descriptor, self._slot_format.size, self._get_offset(interval))
         if len(slot) != self._slot_format.size:
@@ -258,21 +314,54 @@ class RowHistory:
         if not math.isfinite(seconds):
             # Erased flash reads as 0xff, which can have a valid checksum.
             return None
-        return _Row(seconds, np.frombuffer(features, "<f4"), bool(mask))
+        return RecordedRow(seconds, np.frombuffer(features, "<f4"), bool(mask))
 
-    def _write_slot(self, descriptor: int, row: _Row) -> None:
+    def _write_slot(self, descriptor: int, row: RecordedRow) -> None:
         content = struct.pack("<d", row.time) + row.features.tobytes()
         checksum = zlib.crc32(content) ^ _AMBIGUOUS_MASK * row.is_ambiguous
         offset = self._get_offset(self._get_interval(row.time))
-        os.pwrite(descriptor, checksum.to_bytes(4, "little") + content, offset)
+        if (
+            os.pwrite(descriptor, checksum.to_bytes(4, "little") + content, offset)
+            < len(content) + 4
+        ):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
-    def _read_slots(self, intervals: Iterable[int] | None) -> Iterator[_Row]:
-        """Yield the intact slots of `intervals`, or of the whole file."""
-        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
-            if not self._is_file_obsolete and file.read(_HEADER.size) == self._header:
-                for interval in intervals or self._list_written_slots(file.fileno()):
-                    if row := self._read_slot(file.fileno(), interval):
-                        yield row
+    def _read_slots(self, intervals: Iterable[int] | None) -> Iterator[RecordedRow]:
+        """Yield the rows in the slots of `intervals` or in all, as if no write had failed."""
+        unwritten, now = self._list_unwritten_rows() if self._has_failed else {}, time.time()
+        with contextlib.ExitStack() as stack:
+            descriptor = None
+            with contextlib.suppress(FileNotFoundError):
+                file = stack.enter_context(self._path.open("rb"))
+                if not self._is_file_obsolete and file.read(_HEADER.size) == self._header:
+                    descriptor = file.fileno()
+            if intervals is None:
+                written = () if descriptor is None else self._list_written_slots(descriptor)
+                intervals = itertools.chain((x for x in written if x not in unwritten), unwritten)
+            for interval in intervals:
+                row = None if descriptor is None else self._read_slot(descriptor, interval)
+                for new, is_live in unwritten.get(interval % self._slot_count, ()):
+                    if row is None or self._can_replace(row.time, new.time, now):
+                        row = new
+                    elif is_live and abs(row.time - new.time) < self.interval_seconds:
+                        is_same = row.features.tobytes() == new.features.tobytes()
+                        row = row if is_same else row._replace(is_ambiguous=True)
+                if row:
+                    yield row
+
+    def _list_unwritten_rows(self) -> dict[int, list[tuple[RecordedRow, bool]]]:
+        """Return the pending rows of each slot, and whether they are live."""
+        slots = dict[int, list[tuple[RecordedRow, bool]]]()
+        with self._lock:
+            for row, start_time in self._pending_rows:
+                rows = slots.setdefault(self._get_interval(row.time) % self._slot_count, [])
+                rows.append((self._expand_columns(row), start_time is not None))
+        return slots
+
+    def _expand_columns(self, row: RecordedRow) -> RecordedRow:
+        columns = np.full(self._layout.column_count, np.nan, "<f4")
+        columns[self._column_indices] = row.features
+        return RecordedRow(row.time, columns)
 
     def _list_written_slots(self, descriptor: int) -> Iterator[int]:
         for indices, _ in self._scan_slots(descriptor, 0, self._slot_count):
@@ -308,27 +397,32 @@ class RowHistory:
                 file.write(bytes(len(run) * self._slot_format.size))
         sync_path(self._path)
 
-    def _select_columns(self, rows: Iterable[_Row]) -> Iterator[tuple[float, NDArray[np.float32]]]:
-        indices = np.array(self._layout.indices)
+    def _select_columns(self, rows: Iterable[RecordedRow]) -> Iterator[RecordedRow]:
+        indices = self._column_indices
         for row in rows:
             # A restored state may have a feature that later rows lack.
             if np.isfinite(features := row.features[indices]).all():
-                yield row.time, features
+                yield RecordedRow(row.time, features, row.is_ambiguous)
 
-    def _open_file(self) -> int:
+    @contextlib.contextmanager
+    def _open_file(self) -> Iterator[int]:
         if self._is_file_obsolete or not self._is_writable():
             raise OSError(f"the site's state is not saved in {self._path.parent}")
         with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
             if not self._header.startswith(file.read(_HEADER.size)):
                 archive_file(self._path, "replaced")
-        return os.open(self._path, os.O_RDWR | os.O_CREAT, SECRET_MODE)
-
-    def _write_slots(self, rows: list[tuple[_Row, float | None]]) -> None:
-        descriptor, now, indices = self._open_file(), time.time(), np.array(self._layout.indices)
+        descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, SECRET_MODE)
         try:
             if os.fstat(descriptor).st_size < _HEADER.size:
                 os.pwrite(descriptor, self._header, 0)
                 self._has_new_file = True
+            yield descriptor
+        finally:
+            os.close(descriptor)
+
+    def _write_slots(self, rows: list[tuple[RecordedRow, float | None]]) -> None:
+        now, indices = time.time(), self._column_indices
+        with self._open_file() as descriptor:
             for row, start_time in rows:
                 stored = self._read_slot(descriptor, self._get_interval(row.time))
                 if stored and stored.time == row.time and (stored[1][indices] == row[1]).all():
@@ -338,11 +432,7 @@ class RowHistory:
                 ):
                     continue
                 if stored is None or self._can_replace(stored.time, row.time, now):
-                    columns = np.full(self._layout.column_count, np.nan, "<f4")
-                    columns[indices] = row.features
-                    self._write_slot(descriptor, _Row(row.time, columns))
-        finally:
-            os.close(descriptor)
+                    self._write_slot(descriptor, self._expand_columns(row))
 
     def _can_replace(self, stored_time: float, new_time: float, now: float) -> bool:
         """Of two rows for one slot, keep the one of the last 7 days, or else the later one."""

@@ -7,6 +7,7 @@ publish the same block with one sample replaced.
 import contextlib
 import logging
 import threading
+import time
 from collections.abc import Collection, Iterator, Mapping
 
 import msgspec
@@ -22,6 +23,7 @@ from protoblend.site.labels import LabelPeriods, LabelResult
 from protoblend.site.model import SiteModel
 from protoblend.site.state.content import SiteSettings
 from protoblend.site.state.label_import import import_labels
+from protoblend.site.state.label_update import label_new_rows
 from protoblend.site.state.open_requests import (
     OpenRequestCounter,
     RequestList,
@@ -100,17 +102,46 @@ class SavedModel:
                     self._has_failed = False
                     self.save()
 
+    def recover_rows(self) -> None:
+        """Do what a killed process has left undone for its last rows. A failure is logged."""
+        self.expire_rows()
+        arrivals = sorted(
+            (seconds, hour) for hour, seconds in self._store.row_arrival_times.items()
+        )
+        self.label_new_rows([hour for _, hour in arrivals[-2:]])
+
     def expire_rows(self) -> None:
-        """Erase the recorded rows that are past their retention. A failure is logged."""
+        """Erase the rows that are past their retention, without saving. A failure is logged."""
         with self._disk_lock:
             try:
                 self._store.expire_rows()
+                self._store.row_scan_time = float(time.time())
             except OSError as error:
                 _logger.error("cannot erase the expired rows: %s", error)
+
+    def label_new_rows(self, hours: Collection[float]) -> None:
+        """Apply earlier statements to the rows of `hours`, and save. A failure is logged."""
+        store = self._store
+        if not (hours and store.label_table.statements):
+            return
+        with self._disk_lock:
+            self.detect_replacement()
+            try:
+                with self.lock_model() as model:
+                    assert store.row_history
+                    if store.is_replaced or not label_new_rows(store, store.row_history, hours):
+                        return
+                    model.fit()
+            except OSError as error:
+                _logger.error("cannot read the recorded rows for their labels: %s", error)
+            with contextlib.suppress(StateError):
+                self.save()
 
     def save_checkpoint(self) -> None:
         """Save everything, also what can be learned again. A failure is logged."""
         self.expire_rows()
+        if self._store.row_history:
+            self.label_new_rows(self._store.row_history.take_new_hours(0))
         with self.change_store() as store:
             store.require_checkpoint()
         if store.row_history:

@@ -4,18 +4,25 @@ Every save is one transaction over all of it.
 """
 
 import contextlib
+import dataclasses
+import functools
 import logging
+import math
 import os
 import re
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from datetime import tzinfo
 from os import PathLike
 from pathlib import Path
 from typing import Self
+
+import numpy as np
 
 from protoblend.protocol.limits import MAX_INTEGER
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 from protoblend.site import spaces
+from protoblend.site.arrays import Floats
 from protoblend.site.client.state import Outbox
 from protoblend.site.encoder import (
     Encoder,
@@ -25,6 +32,7 @@ from protoblend.site.encoder import (
     is_untrained_encoder,
 )
 from protoblend.site.errors import StateError, validate_process
+from protoblend.site.labels import convert_from_wall_clock
 from protoblend.site.model import SiteModel
 from protoblend.site.model.estimator import compute_tags_digest
 from protoblend.site.state.content import SiteContent, SiteSettings
@@ -32,10 +40,10 @@ from protoblend.site.state.directory_lock import LOCK_FILE_NAME, DirectoryLock
 from protoblend.site.state.label_table import LabelTable
 from protoblend.site.state.migration import LEGACY_FILE_NAMES, LegacyStateFiles
 from protoblend.site.state.record_log import FILE_NAMES, RecordLog, archive_file
-from protoblend.site.state.row_history import RowHistory
+from protoblend.site.state.row_history import SCAN_INTERVAL_SECONDS, RowHistory
 from protoblend.site.state.unmerged import (
     create_unmerged_log,
-    encode_sample_digests,
+    describe_loaded_state,
     load_unmerged_logs,
     merge_unmerged_logs,
     save_unmerged_log,
@@ -75,7 +83,7 @@ class SiteStore(SiteContent):
                 self._lock.acquire()
             self._load_state(self._legacy_files)
             self._merged_paths = merge_unmerged_logs(load_unmerged_logs(self.directory), self)
-            self._loaded_digests = encode_sample_digests(self)
+            self._loaded_records = describe_loaded_state(self)
             if self.model:
                 self._open_row_history(self.model)
         except BaseException:
@@ -127,17 +135,30 @@ class SiteStore(SiteContent):
         if (saved_names := self.settings.feature_names) and saved_names != names:
             self.settings.feature_names = [new_names.get(name, name) for name in saved_names]
 
-    def set_naive_times(self, has_naive_times: bool) -> None:
-        """The next save retires the recorded rows if their times are of the other kind."""
-        if has_naive_times != self.settings.has_naive_times:
-            self.settings.has_naive_times = has_naive_times
-            if self.model:
-                self._retire_rows(self.model)
+    def set_naive_times(self, has_naive_times: bool, time_zone: tzinfo | None = None) -> None:
+        """The next save converts recorded rows of the other kind of time, or else retires them.
+
+        `time_zone` is that of the recorded times without an offset.
+        """
+        if has_naive_times == self.settings.has_naive_times:
+            return
+        self.settings.has_naive_times = has_naive_times
+        if self.model and time_zone and not has_naive_times:
+            self._convert_times(functools.partial(convert_from_wall_clock, time_zone=time_zone))
+        elif self.model:
+            if self.row_arrival_times:
+                _logger.warning(
+                    "the rows' times %s an offset now, so no label matches the earlier rows",
+                    "lack" if has_naive_times else "have",
+                )
+            self._retire_rows(self.model)
 
     def expire_rows(self) -> None:
         """Erase the recorded rows that are past their retention. Raises `OSError`."""
         if self.row_history and not self.is_inherited:
-            self.row_arrival_times = self.row_history.expire_rows(self.row_arrival_times)
+            self.row_arrival_times = self.row_history.expire_rows(
+                self.row_arrival_times, (self.row_scan_time or math.inf) + SCAN_INTERVAL_SECONDS
+            )
 
     def set_outbox(self, outbox: Outbox) -> None:
         self.outbox, settings, receipt = outbox, self.settings, outbox.last_receipt
@@ -285,7 +306,7 @@ class SiteStore(SiteContent):
         records = self.export_records() if records is None else records
         self.detect_replacement()
         if self._unmerged_log and self.model and len(self.model.get_samples()[1]):
-            save_unmerged_log(self._unmerged_log, records, self._loaded_digests)
+            save_unmerged_log(self._unmerged_log, records, self._loaded_records)
         self.validate_directory()
         try:
             self._lock.acquire()
@@ -319,6 +340,25 @@ class SiteStore(SiteContent):
         self.label_table, self.row_arrival_times = LabelTable(), {}
         self.settings.row_layout = None
         self._open_row_history(model).mark_file_obsolete()
+
+    def _convert_times(self, convert: Callable[[Floats], Floats]) -> None:
+        """A sample keeps its key, so it is still recognized in a recording with its old time."""
+        assert self.model
+        assert self.row_history
+        store = self.model.sample_store
+        samples, is_converted = store.samples.copy(), store.samples["is_direct"] == 0
+        with contextlib.suppress(OSError):
+            is_converted |= np.isin(samples["time"], self.row_history.read_times())
+        samples["time"][is_converted] = convert(samples["time"][is_converted])
+        self.model.sample_store = dataclasses.replace(store, samples=samples)
+        self.label_table = self.label_table.convert_times(convert)
+        self.requested_starts = convert(np.array(self.requested_starts)).tolist()
+        self.row_arrival_times = {
+            int(seconds // 3600): arrival_time
+            for hour, arrival_time in self.row_arrival_times.items()
+            for seconds in convert(3600.0 * hour + np.array([0, 3599]))
+        }
+        self._open_row_history(self.model).mark_file_obsolete(convert)
 
     def _open_row_history(self, model: SiteModel) -> RowHistory:
         feature_count, layout = model.encoder.feature_count, self.settings.row_layout
@@ -372,25 +412,15 @@ class SiteStore(SiteContent):
         self.settings.applied_plan = plan, encoder.space
 
     def _load_state(self, legacy_files: LegacyStateFiles) -> None:
-        records = self._log.load()
-        if not records:
-            self._import_files(legacy_files)
-            return
         try:
-            self.import_records(records)
+            records = self._log.load()
+            if has_records := bool(records):
+                self.import_records(records)
         except ValueError as error:
             # The checksums match, so this is no damage: a later version may have written it.
             raise StateError(f"cannot use the state in {self.directory}: {error}") from error
-        # After a downgrade, version 0.1 may have learned more samples.
-        if self.model and (legacy_model := legacy_files.read_model()):
-            with contextlib.suppress(ValueError):
-                self.model.add_samples(*legacy_model.get_samples())
-
-    def _import_files(self, files: LegacyStateFiles) -> None:
-        self.model = files.read_model()
-        if self.model:
-            self.legacy_row_digests = files.read_row_digests(len(self.model.get_samples()[1]))
-        if client_state := files.read_client_state():
+        legacy_files.import_samples(self)
+        if not has_records and (client_state := legacy_files.read_client_state()):
             self.settings.site_id, outbox, blend = client_state
             self.set_outbox(outbox)
             self.set_blend(blend)

@@ -178,6 +178,21 @@ def test_rows_are_erased_seven_days_after_they_were_recorded(tmp_path, monkeypat
     assert not any((tmp_path / FILE_NAME).read_bytes()[12:])
 
 
+@pytest.mark.parametrize(("day_count", "expected_count"), [(6, 1), (8, 0)])
+@pytest.mark.parametrize("age_seconds", [0, 400 * 86400])
+async def test_rows_of_a_killed_site_expire_from_their_arrival(
+    create_site, monkeypatch, age_seconds, day_count, expected_count
+):
+    monkeypatch.setattr(time, "time", lambda: NOW)
+    site = create_site()
+    site.add_unlabelled_rows([range(8)], [NOW - age_seconds])
+    site._store.row_history.sync_rows()
+    monkeypatch.setattr(site, "save_checkpoint", lambda: None)
+    site.close()
+    monkeypatch.setattr(time, "time", lambda: NOW + day_count * 86400)
+    assert len(create_site()._store.row_history.read_times()) == expected_count
+
+
 def test_corrected_device_clock_erases_no_recent_row(tmp_path, monkeypatch):
     for now, times in (1000, [NOW - 7200]), (NOW, []), (1000, []), (NOW + 86400, []):
         assert expire_rows(tmp_path, monkeypatch, now, times) == [NOW - 7200]
