@@ -1,4 +1,4 @@
-"""Tells a running sensor's rows from a recording's. Only they show that the clock was set back."""
+"""Follows the times of a sensor's rows, to find the periods that its clock has passed twice."""
 
 import math
 from collections import OrderedDict
@@ -28,6 +28,8 @@ class LiveRowTracker:
         self._zone_offset_seconds = 0
         # How far the rows' times have been ahead of the device's, and since which device time.
         self._lead_seconds, self._lead_start_time = math.nan, -math.inf
+        # Of all rows, live or not: the previous time, the highest one, and the step to that.
+        self._previous_time, self._max_time, self._max_step_seconds = math.nan, -math.inf, math.inf
         self._recent_rows = OrderedDict[tuple[float, int], None]()
 
     def check_repeat(self, seconds: float, features: NDArray[np.float32], now: float) -> bool:
@@ -45,7 +47,23 @@ class LiveRowTracker:
             self._recent_rows.popitem(last=False)
         return False
 
-    def advance_time(self, seconds: float, now: float) -> float | None:
+    def advance_time(self, seconds: float, now: float, *, is_in_order: bool) -> float | None:
+        """Return the time from which the clock has advanced to a row, if it may have before.
+
+        A recording has no times of arrival. Its clock passes a period again if the rows return to
+        that period in their own order, and ascend at their usual rate.
+        """
+        start_time, step_seconds = self._previous_time, seconds - self._previous_time
+        max_step_seconds = min(self._max_step_seconds + MAX_JITTER_SECONDS, _MAX_GAP_SECONDS)
+        is_second_pass = start_time < self._max_time - MAX_JITTER_SECONDS
+        is_second_pass &= is_in_order and 0 < step_seconds <= max_step_seconds
+        self._previous_time = seconds
+        if seconds > self._max_time:
+            self._max_time, self._max_step_seconds = seconds, seconds - self._max_time
+        live_start_time = self._advance_live_time(seconds, now)
+        return start_time if is_second_pass and not self._is_live(seconds, now) else live_start_time
+
+    def _advance_live_time(self, seconds: float, now: float) -> float | None:
         """Return the time from which the clock has advanced to a live row, or else None.
 
         An earlier row starts another pass only if the device's clock went back too, or once the

@@ -80,7 +80,7 @@ class RowHistory:
         # The rows that this instance has kept, and their number at the start of the last sync.
         self.added_count = self._synced_count = 0
         self._live_rows = LiveRowTracker()
-        # Each row and, if it is live, the time from which the clock has advanced to it.
+        # Each row, and its result of `LiveRowTracker.advance_time`.
         self._pending_rows: list[tuple[RecordedRow, float | None]] = []
         # By hour: the monotonic time of its last added row, until `take_new_hours`.
         self._new_hours: dict[float, float] = {}
@@ -88,7 +88,7 @@ class RowHistory:
         # Converts the times of the obsolete file's rows, if they are to be kept.
         self._convert_times: Callable[[NDArray[np.float64]], NDArray[np.float64]] | None = None
         self._lock, self._write_lock = threading.Lock(), threading.Lock()
-        self._has_failed = self._has_new_file = False
+        self._has_failed = self._has_new_file = self._has_ambiguous_rows = False
 
     @property
     def has_unsynced_rows(self) -> bool:
@@ -98,7 +98,7 @@ class RowHistory:
     def add_rows(self, rows: NDArray[np.float32], times: NDArray[np.float64]) -> None:
         """Keep the first row of each interval. A row whose time is NaN is left out."""
         now = time.time()
-        if np.count_nonzero(np.diff(times) <= -MAX_JITTER_SECONDS) > 1:
+        if is_unordered := bool(np.count_nonzero(np.diff(times) <= -MAX_JITTER_SECONDS) > 1):
             # A clock is not set back twice within a batch, so the rows are in no order.
             order = np.argsort(times, kind="stable")
             rows, times = rows[order], times[order]
@@ -116,7 +116,10 @@ class RowHistory:
                 self._last_interval = self._get_interval(seconds)
                 self.added_count += 1
                 row = RecordedRow(seconds, features.astype("<f4"))
-                self._pending_rows.append((row, self._live_rows.advance_time(seconds, now)))
+                start_time = self._live_rows.advance_time(
+                    seconds, now, is_in_order=not is_unordered
+                )
+                self._pending_rows.append((row, start_time))
             # Only the rows that wait for a retry need the whole buffer.
             if len(self._pending_rows) > self._max_pending_count // (1 if self._has_failed else 8):
                 self.write_rows()
@@ -340,17 +343,17 @@ class RowHistory:
                 intervals = itertools.chain((x for x in written if x not in unwritten), unwritten)
             for interval in intervals:
                 row = None if descriptor is None else self._read_slot(descriptor, interval)
-                for new, is_live in unwritten.get(interval % self._slot_count, ()):
+                for new, is_advance in unwritten.get(interval % self._slot_count, ()):
                     if row is None or self._can_replace(row.time, new.time, now):
                         row = new
-                    elif is_live and abs(row.time - new.time) < self.interval_seconds:
+                    elif abs(row.time - new.time) <= (self.interval_seconds if is_advance else 0):
                         is_same = row.features.tobytes() == new.features.tobytes()
                         row = row if is_same else row._replace(is_ambiguous=True)
                 if row:
                     yield row
 
     def _list_unwritten_rows(self) -> dict[int, list[tuple[RecordedRow, bool]]]:
-        """Return the pending rows of each slot, and whether they are live."""
+        """Return the pending rows of each slot, and whether the clock has advanced to them."""
         slots = dict[int, list[tuple[RecordedRow, bool]]]()
         with self._lock:
             for row, start_time in self._pending_rows:
@@ -431,7 +434,9 @@ class RowHistory:
                     descriptor, start_time, row.time
                 ):
                     continue
-                if stored is None or self._can_replace(stored.time, row.time, now):
+                if stored and stored.time == row.time:
+                    self._write_ambiguous_row(descriptor, stored)
+                elif stored is None or self._can_replace(stored.time, row.time, now):
                     self._write_slot(descriptor, self._expand_columns(row))
 
     def _can_replace(self, stored_time: float, new_time: float, now: float) -> bool:
@@ -458,5 +463,16 @@ class RowHistory:
         if not any(row.time > start_time for row in rows):
             return False
         for row in rows:
-            self._write_slot(descriptor, row._replace(is_ambiguous=True))
+            self._write_ambiguous_row(descriptor, row)
         return True
+
+    def _write_ambiguous_row(self, descriptor: int, row: RecordedRow) -> None:
+        if not self._has_ambiguous_rows:
+            self._has_ambiguous_rows = True
+            _logger.warning(
+                "later labels cannot match rows like that at Unix time %.0f: the clock has passed "
+                "its time twice, with other rows",
+                row.time,
+            )
+        if not row.is_ambiguous:
+            self._write_slot(descriptor, row._replace(is_ambiguous=True))

@@ -6,6 +6,7 @@ import pytest
 from protoblend import SiteModel, create_encoder
 from protoblend.site.samples import store as samples
 from protoblend.site.samples.upgrade import upgrade_version_1
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.samples import select_published
 
 LABELS = np.repeat(np.arange(4), 30)
@@ -95,6 +96,18 @@ def test_shifted_replay_with_identifiers_corrects_the_first_samples(feature_coun
     model = SiteModel.from_records(model.select_features([0, 1]).export_records())
     assert model.add_samples(rows[:, :2], LABELS + 4, TIMES + 3600, ids=ids) == 120
     assert np.array_equal(model.get_samples()[1:], [LABELS + 4, TIMES])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="shifted_replay_adds_samples: without ids, a room that fills alike gives the same input",
+)
+def test_shifted_replay_without_identifiers_adds_no_sample():
+    model, rows = create_model(16), draw_rows().round()
+    assert model.add_samples(rows, LABELS, TIMES) == 120
+    with check_promise():
+        assert model.add_samples(rows, LABELS, TIMES + 3600) == 0
 
 
 @pytest.mark.parametrize(

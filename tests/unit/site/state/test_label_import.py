@@ -15,6 +15,7 @@ from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.label_upgrade import ReleasedSource, upgrade_sources
 from protoblend.site.state.row_history import RowHistory
 from protoblend.site.state.store import SiteStore
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.samples import select_published
 
 START = 1_800_000_000
@@ -420,6 +421,23 @@ def test_first_edit_of_a_line_from_0_3_0_overrides_a_newer_label_only_on_request
         assert "12 rows keep the newer label of another source" in caplog.text
         add_labels(store, [(*span, 8)], "door", replace=True)
         assert get_labels(store) == dict.fromkeys(times, 8)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="first_edit_counts_as_repeat: version 0.3.0 did not store a line's label",
+)
+def test_first_edit_of_a_line_from_0_3_0_overrides_a_newer_label(tmp_path):
+    span = START, START + 3600
+    with open_store(tmp_path) as store:
+        record_rows(store, [START])
+        add_released_labels(store, [START], 4, ["door", "staff"], span)
+        add_labels(store, [(*span, 3)], "staff")
+        assert get_labels(store) == {START: 3}
+        add_labels(store, [(*span, 8)], "door")
+        with check_promise():
+            assert get_labels(store) == {START: 8}
 
 
 @pytest.mark.parametrize(("label", "expected_count"), [(3, 0), (18, SAMPLES_PER_LABEL_AND_HOUR)])

@@ -15,6 +15,7 @@ from protoblend.site.state.row_history import (
 )
 from protoblend.site.state.store import SiteStore
 from tests.support.cluster import wait_until
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def add_rows(history, times, feature_count=4):
@@ -150,6 +151,56 @@ def test_late_rows_between_recorded_ones_get_no_label_and_are_reported(
             add_rows(store.row_history, range(start, 1020, 2))
         assert import_labels(store, create_periods([1000], [3], [1020], 900))[2:4] == (0, 0)
     assert "the clock has passed their time twice" in caplog.text
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="late_rows_get_no_labels: they look like those of a clock that was set back",
+)
+def test_late_rows_between_recorded_ones_take_labels(tmp_path, monkeypatch):
+    history = RowHistory(tmp_path, 4)
+    for now, start in (1020, 1000), (1030, 1001):
+        monkeypatch.setattr(time, "time", lambda now=now: now)
+        add_rows(history, range(start, 1020, 2))
+    assert len(times := history.read_times())
+    with check_promise():
+        assert not history.find_ambiguous_rows(times).any()
+
+
+@pytest.mark.parametrize(
+    ("period_seconds", "offset_seconds", "has_restart"),
+    [(1, 0.5, False), (20, 0, False), (20, 7, False), (20, 0, True)],
+)
+def test_period_that_a_recording_passes_twice_is_ambiguous(
+    tmp_path, caplog, period_seconds, offset_seconds, has_restart
+):
+    history = RowHistory(tmp_path, 4)
+    for value, start in enumerate([0, 600 + offset_seconds]):
+        times = np.arange(start, start + 1200, period_seconds, np.float64)
+        history.add_rows(np.full((len(times), 4), value, np.float32), times)
+        history.write_rows()
+        history = RowHistory(tmp_path, 4) if has_restart else history
+    times = history.read_times()
+    is_ambiguous = history.find_ambiguous_rows(times)
+    assert is_ambiguous[(times > 600) & (times <= 1180)].all()
+    assert not is_ambiguous[(times < 590) | (times > 1210)].any()
+    assert caplog.text.count("has passed its time twice") == 1
+
+
+@pytest.mark.parametrize("order", ["repeated", "blocks", "shuffled", "reversed"])
+def test_recording_in_another_order_is_not_ambiguous(tmp_path, order):
+    history, times = RowHistory(tmp_path, 4), np.arange(0, 3600, 10)
+    batches = {
+        "repeated": [times, times],
+        "blocks": [times[times // 300 % 2 == index] for index in range(2)],
+        "shuffled": np.split(np.random.default_rng(0).permutation(times), 6),
+        "reversed": np.split(times[::-1], 6),
+    }
+    for batch in batches[order]:
+        add_rows(history, batch)
+    assert history.read_times().tolist() == times.tolist()
+    assert not history.find_ambiguous_rows(history.read_times()).any()
 
 
 NOW = 1_800_000_000
