@@ -1,9 +1,9 @@
 """Array types and helpers that a site's samples and its model share."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
@@ -96,3 +96,12 @@ def compute_squared_distances(rows: Floats, others: Floats) -> Floats:
     distances += np.einsum("ij,ij->i", rows, rows)[:, None]
     distances += np.einsum("ij,ij->i", others, others)
     return np.asarray(distances)
+
+
+def convert_array(values: ArrayLike) -> NDArray[Any]:
+    """Like `np.asarray`, but a masked number becomes NaN, not the value under its mask."""
+    if isinstance(values, list | tuple) and any(isinstance(x, np.ma.MaskedArray) for x in values):
+        values = np.ma.stack(values)
+    if isinstance(values, np.ma.MaskedArray) and values.dtype.kind in "biuf":
+        return np.where(values.mask, np.nan, values.data)
+    return np.asarray(values)

@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.limits import MAX_DIMENSION, MAX_IDENTIFIER_LENGTH
 from protoblend.site.archive import Arrays, read_archive, write_archive
+from protoblend.site.arrays import convert_array
 from protoblend.site.errors import raise_problems_as_value_errors
 
 # The default encoder of this many features has 64 MB of weights.
@@ -247,7 +248,7 @@ def _get_default_space(feature_count: int) -> str:
 
 def convert_features(features: ArrayLike, feature_count: int) -> NDArray[np.float32]:
     """Return finite `[row_count, feature_count]` rows, or raise a `ValueError` that says why."""
-    values = np.asarray(features)
+    values = convert_array(features)
     if values.shape == (0,):
         values = values.reshape(0, feature_count)
     if values.ndim != 2 or values.shape[1] != feature_count or values.dtype.kind not in "biuf":

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.arrays import Floats
+from protoblend.site.arrays import Floats, convert_array
 
 DEFAULT_MAX_HOLD_SECONDS = 900.0
 NO_LABEL = -1
@@ -94,7 +94,7 @@ def create_periods(
     replaces_source: bool = False,
 ) -> LabelPeriods:
     """Return the periods in order of time. Raises `ValueError`. See `Site.add_labels`."""
-    values = np.asarray(labels, np.float64).ravel()
+    values = convert_array(labels).astype(np.float64).ravel()
     starts = convert_times("times", times, len(values))
     _require_all(
         np.isnan(values) | np.isin(values, np.arange(CLASS_COUNT)),
@@ -139,7 +139,7 @@ def create_periods(
 
 def convert_times(name: str, times: ArrayLike, count: int) -> NDArray[np.float64]:
     """Return `count` Unix times in seconds, or raise `ValueError`."""
-    values = np.asarray(times)
+    values = convert_array(times)
     if values.shape != (count,) or values.dtype.kind not in "iuf":
         raise ValueError(
             f"{name} has shape {values.shape} and type {values.dtype}; "

@@ -50,6 +50,20 @@ async def test_labels_match_rows_from_before_a_restart(site, create_site):
     assert create_site().predict(FEATURES).tolist() == COUNTS.tolist()
 
 
+async def test_value_under_a_mask_is_never_learned(site):
+    for features, labels in [
+        (FEATURES, np.ma.masked_equal(COUNTS, 0)),
+        (np.ma.masked_equal(FEATURES, FEATURES[0, 0]), COUNTS),
+        ([*np.ma.masked_equal(FEATURES, FEATURES[0, 0])], COUNTS),
+    ]:
+        with pytest.raises(ValueError, match=r"\[0\] is nan"):
+            site.add_samples(features, labels)
+    with pytest.raises(ValueError, match="its time is not finite"):
+        site.add_labels(np.ma.masked_equal(STARTS, START), range(4))
+    site.add_labels(STARTS, np.ma.masked_equal(range(4), 0))
+    assert get_labels(site) == [label or None for label in COUNTS]
+
+
 async def test_corrections_can_be_undone(site):
     for labels in [0, 1, 2, 3], [0, 7, 2, 3], [0, 1, 2, 3]:
         site.add_labels(STARTS, labels)

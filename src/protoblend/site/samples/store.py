@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.arrays import Booleans, Floats, Integers, concatenate_selected
+from protoblend.site.arrays import Booleans, Floats, Integers, concatenate_selected, convert_array
 from protoblend.site.samples.block_log import (
     NO_BLOCK,
     Memberships,
@@ -479,7 +479,7 @@ def _convert_times(times: ArrayLike, row_count: int) -> Floats:
 
 
 def _convert_column(name: str, column: ArrayLike, row_count: int) -> Floats:
-    values = np.asarray(column)
+    values = convert_array(column)
     if values.shape != (row_count,) or values.dtype.kind not in "biuf":
         raise ValueError(
             f"{name} has shape {values.shape} and type {values.dtype}; "
