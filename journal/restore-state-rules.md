@@ -47,3 +47,13 @@ The log's replaced fingerprints are a set, so they cannot tell "first, second" f
 certificate in the set would lock sites out after a rollback, or after a wildcard certificate was replaced on one node only. So the audit
 entry of an installation now has the new certificate's SHA-256, and a node's last entry decides. For entries of 0.4.0, a certificate stays
 only if its directory has itself recorded the replacement, and so has installed it again since.
+
+## What no source records
+
+Two cases stay open, each with an expected failure. In both, two histories leave the same bytes in everything that a restore can read.
+
+- **`restore_lacks_unseen_revocation`.** Another directory revokes a token after the last backup, and every disk that has the revocation
+  is lost or is replaced by an older copy. Without the revocation, the token must work, because sites need no change. The backup's own
+  directory now counts as a witness, which covers a revocation from there. Revoking every token would be safe, but locks out the fleet.
+- **`restore_keeps_unrecorded_replacement`.** The operator replaces a certificate by hand on a machine that is then lost. Keeping no
+  certificate of the operator's CA would be safe, but locks out every site that trusts only that CA.

@@ -1,7 +1,8 @@
 # `recover` lacks the commits that etcd has purged from a full disk
 
 **Fixed in 0.4.0** by [the commit record](../commit-record.md). The text below describes 0.3.1. The test is now
-`test_commits_after_the_last_checkpoint_of_a_full_disk_are_kept`.
+`test_commits_after_the_last_checkpoint_of_a_full_disk_are_kept`. A disk that 0.3.1 wrote still has the gap, so
+`test_commits_that_0_3_1_has_purged_from_a_full_disk_are_kept` in `tests/faults/test_feature_level_4.py` is expected to fail.
 
 **Found by** a review of the limits of [an earlier fix](bug-full-disk-deletes-last-checkpoint.md).
 

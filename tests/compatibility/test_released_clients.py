@@ -96,3 +96,11 @@ def test_a_released_command_writes_no_incomplete_archive(cluster, tmp_path):
         result = run_cli(*arguments, env=create_released_environment("0.2.0"), expected_status=1)
         assert "upgrade protoblend" in result.stderr
         assert not (tmp_path / "archive.zip").exists()
+
+
+@pytest.mark.parametrize("version", ["0.3.1", "0.4.0"])
+def test_a_released_command_prints_the_token_that_it_has_issued(cluster, version):
+    arguments = "rotated", "--cluster", cluster.directory
+    old_tokens = run_cli_json("sites", "enroll", *arguments)
+    tokens = json.loads(run_released_cli(version, "sites", "rotate", "--json", *arguments).stdout)
+    assert old_tokens != tokens == run_cli_json("sites", "enroll", *arguments)

@@ -28,6 +28,7 @@ from tests.support.operations import (
     run_round,
     send_uploads,
 )
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.released import create_released_environment
 
 # The aggregators that still run 0.3.1. The tests damage node2, and read from node3.
@@ -222,6 +223,28 @@ async def test_every_node_serves_the_last_blend_while_etcd_has_no_quorum(cluster
             await wait_until(lambda name=name: not cluster.local.is_ready(name))
             status, blend = get_blend("bus", name)
             assert (status, blend["round"], get_blend("shop", name)[0]) == (200, 3, 401)
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="recover_lacks_purged_commits")
+@pytest.mark.parametrize("released_names", [("node1", "node2", "node3")], ids=["released"])
+async def test_commits_that_0_3_1_has_purged_from_a_full_disk_are_kept(cluster, tmp_path):
+    """The test deletes the write-ahead log itself, because etcd's purge needs 320 MB of writes."""
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "shop"])
+    old_copy = await cluster.copy_data_directory("node1")
+    await cluster.admin.change_sites(["shop"], "revoke")
+    del tokens["shop"]
+    async with open_etcd_client(cluster, "node1") as etcd:
+        revision = (await etcd.call("kv/range", {"key": b"x"}, dict))["header"]["revision"]
+        await run_rounds_until_compacted(config, tokens, etcd, revision)
+    await cluster.kill_nodes(*cluster.names)
+    restore_old_checkpoints(directory := cluster.get_data_directory("node1"), old_copy)
+    for path in directory.glob("etcd/member/wal/*.wal"):
+        path.unlink()
+    disks = read_survivor(cluster, "node1", tmp_path)
+    assert disks.log_failures
+    with check_promise():
+        assert not disks.state.has_token("shop")
 
 
 @pytest.mark.fault_matrix

@@ -11,7 +11,9 @@ Exports and backups add their own members. Archives are written with mode 0600.
 """
 
 import asyncio
+import collections
 import io
+import itertools
 import lzma
 import re
 import time
@@ -30,7 +32,7 @@ from protoblend.config.cluster import Cluster
 from protoblend.protocol.rounds import Manifest, PayloadKey
 from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import open_atomically
-from protoblend.storage.segments import SegmentKey, SegmentKind
+from protoblend.storage.segments import UNREADABLE_FILE_ERRNOS, SegmentKey, SegmentKind
 from protoblend.storage.uploads import get_upload_segment, split_by_segment
 
 ArchiveKind = Literal["round export", "backup"]
@@ -46,7 +48,13 @@ DAMAGE_ERRORS = (
 HEADER_MEMBER = "header.json"
 _KIND_PATTERN = "|".join(get_args(SegmentKind))
 _UPLOADS_PER_MEMBER = 256
-_CONCURRENT_REQUEST_COUNT = 4
+CONCURRENT_REQUEST_COUNT = 4
+# In a large fleet, each request waits up to a second for reads of the commit log. So a request
+# grows to this size or duration. Its digests must stay below the limit of a request's body.
+_REQUEST_SIZE_BYTES = 32 << 20
+_REQUEST_SECONDS = 4.0
+_MAX_REQUEST_GROWTH_FACTOR = 4
+_MAX_UPLOADS_PER_REQUEST = 16_384
 
 
 class ArchiveHeader(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,13 +67,17 @@ class ArchiveHeader(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class ArchiveReader(zipfile.ZipFile):
-    """Raises `BadZipFile` also for a damaged offset, name, flag or compression method."""
+    """Raises `BadZipFile` also for an unreadable block, or a damaged offset, name or flag."""
 
     def __init__(self, path: Path) -> None:
         try:
             super().__init__(path)
         except (NotImplementedError, ValueError) as error:
             raise zipfile.BadZipFile(error) from None
+        except OSError as error:
+            if error.errno not in UNREADABLE_FILE_ERRNOS:
+                raise
+            raise zipfile.BadZipFile(error.strerror) from None
 
     def read(self, name: str | zipfile.ZipInfo, pwd: bytes | None = None) -> bytes:
         try:
@@ -192,14 +204,44 @@ async def download_uploads(
     get_records: Callable[[SegmentKey, list[bytes]], Awaitable[list[bytes]]],
     archive: zipfile.ZipFile,
     keys: Iterable[PayloadKey],
+    *,
+    is_shuffled: bool = False,
 ) -> set[PayloadKey]:
-    """Copy the payloads of `keys` into `archive`, and return the keys of those that are lost."""
+    """Copy the payloads of `keys` into `archive`, and return the keys of those that are lost.
+
+    `is_shuffled` says that the sizes of a segment's first payloads predict those of the next.
+    """
     lost_keys: set[PayloadKey] = set()
-    members = split_by_segment(keys, _UPLOADS_PER_MEMBER)
-    for batch in split_batches(members, _CONCURRENT_REQUEST_COUNT):
-        requests = (get_records(key, digests) for key, digests in batch)
-        for (key, digests), payloads in zip(batch, await asyncio.gather(*requests), strict=True):
+    members = collections.deque(split_by_segment(keys, _UPLOADS_PER_MEMBER))
+    # The segment of the last response, and the number of members in a request for it.
+    sampled_key, member_count = None, 1
+    loop = asyncio.get_running_loop()
+    while members:
+        batch: list[tuple[SegmentKey, list[bytes]]] = []
+        while members and len(batch) < CONCURRENT_REQUEST_COUNT:
+            key, digests = members.popleft()
+            for _ in range(member_count - 1 if is_shuffled and key == sampled_key else 0):
+                if members and members[0][0] == key:
+                    digests += members.popleft()[1]
+            batch.append((key, digests))
+        start_time = loop.time()
+        responses = await asyncio.gather(*itertools.starmap(get_records, batch))
+        sampled_key = batch[-1][0]
+        member_count = _choose_member_count(responses[-1], loop.time() - start_time)
+        for (key, digests), payloads in zip(batch, responses, strict=True):
             lost_digests = set(digests).difference(map(compute_digest, payloads))
             lost_keys.update((key.number, digest) for digest in lost_digests)
-            write_records(archive, key, payloads)
+            for member_payloads in split_batches(payloads, _UPLOADS_PER_MEMBER):
+                write_records(archive, key, member_payloads)
     return lost_keys
+
+
+def _choose_member_count(payloads: list[bytes], duration_seconds: float) -> int:
+    """Return the size of the next request, after one that has returned `payloads`."""
+    factor = min(
+        _MAX_REQUEST_GROWTH_FACTOR,
+        _REQUEST_SIZE_BYTES / max(sum(map(len, payloads)), 1),
+        _REQUEST_SECONDS / max(duration_seconds, 0.001),
+    )
+    upload_count = min(int(len(payloads) * factor), _MAX_UPLOADS_PER_REQUEST)
+    return max(upload_count // _UPLOADS_PER_MEMBER, 1)

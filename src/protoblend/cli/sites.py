@@ -1,5 +1,6 @@
 """`protoblend sites`."""
 
+import shlex
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -209,6 +210,7 @@ def rotate_tokens(
     """Print new tokens for sites, and withdraw their old tokens and uploads."""
     from protoblend.admin.client.fleet import create_fleet_client
     from protoblend.protocol.admin import SiteFilter
+    from protoblend.protocol.errors import ProblemError
 
     if keep_uploads:
         call_cluster(cluster, lambda client: create_fleet_client(client, "--keep-uploads"))
@@ -221,12 +223,24 @@ def rotate_tokens(
         sites = call_cluster(cluster, lambda client: client.list_sites(site_filter))
         if not (all_ids := [site.site_id for site in sites]):
             raise AdminError(f"no valid site token was shown to operator {shown_to!r}")
-    tokens = call_cluster(
-        cluster,
-        lambda client: client.change_sites(
-            all_ids, "rotate", rotated_for=shown_to, keep_uploads=keep_uploads
-        ),
-    )
+    try:
+        tokens = call_cluster(
+            cluster,
+            lambda client: client.change_sites(
+                all_ids, "rotate", rotated_for=shown_to, keep_uploads=keep_uploads
+            ),
+        )
+    except ProblemError as error:
+        if error.code.status < 500 or shown_to is not None:
+            raise
+        arguments = [*(site_ids or ()), *(("--file", str(file)) if file else ())]
+        command = shlex.join(
+            ["protoblend", "sites", "enroll", *arguments, "--cluster", str(cluster)]
+        )
+        raise AdminError(
+            f"{error}. The rotation may have withdrawn the old tokens. `{command}` prints the "
+            "valid ones; if they are unchanged, repeat the rotation"
+        ) from None
     _print_tokens(tokens, as_json)
     if shown_to is not None:
         # Until the tokens are written, a repeated command must select the same sites.

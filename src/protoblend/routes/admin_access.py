@@ -98,7 +98,7 @@ class AccessRoutes:
         await self._issuer.set_operator(
             request[context.CHANGE], operator.name, operator.role, token, audit, is_new=True
         )
-        await context.confirm_revocation(self._follower, self._checkpointer)
+        await context.confirm_addition(self._follower, self._checkpointer)
         return context.create_response(request, OperatorToken(token))
 
     @Operation(

@@ -7,10 +7,15 @@ from aiohttp import web
 
 from protoblend.control.archive.reader import RecordReader
 from protoblend.control.consensus.follower import LogFollower
-from protoblend.control.state.commands import PinRetention, RecordAudit, RecordKeyDisclosure
+from protoblend.control.state.commands import (
+    FEATURE_LEVEL_0_4_0,
+    PinRetention,
+    RecordAudit,
+    RecordKeyDisclosure,
+)
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.snapshots import iterate_state_chunks
-from protoblend.protocol.admin import BACKUP_ACTION
+from protoblend.protocol.admin import BACKUP_ACTION, CLUSTER_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
@@ -34,7 +39,7 @@ class BackupRoutes:
         "GET /v1/admin/snapshot",
         "Get the cluster's state, for a backup",
         {200: dict},
-        query=("site_keys",),
+        query=("site_keys", "feature_level"),
         is_served_without_writes=True,
         media_types=MSGPACK_ONLY,
     )
@@ -46,6 +51,16 @@ class BackupRoutes:
             raise ProblemError(ErrorCode.INVALID_PARAMETER, detail)
         # A backup needs only the closes and admin changes, and is urgent when disks fail.
         state = await self._follower.synchronize_blends(is_lazy=False)
+        # A command saves the registry before it prints new tokens. One of 0.3.1 tolerates a
+        # refusal there, but not a state that it cannot decode.
+        is_saved_registry = site_keys == "admin" and CLUSTER_HEADER in request.headers
+        level = context.parse_integer("feature_level", request.query.get("feature_level", "0"))
+        if is_saved_registry and max(level, FEATURE_LEVEL_0_4_0) < state.feature_level:
+            raise ProblemError(
+                ErrorCode.INVALID_PARAMETER,
+                f"the state has feature_level {state.feature_level}; upgrade protoblend where "
+                "this command runs",
+            )
         list_holders = functools.partial(
             _list_new_key_holders, caller=name, has_own_copy=site_keys == "all"
         )

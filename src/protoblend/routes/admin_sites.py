@@ -100,7 +100,10 @@ class InventoryRoutes:
             )
         else:
             tokens = await self._committer.commit_change(request[context.CHANGE], prepare_change)
-        await context.confirm_revocation(self._follower, self._checkpointer)
+        if change.action == "enroll":
+            await context.confirm_addition(self._follower, self._checkpointer)
+        else:
+            await context.confirm_revocation(self._follower, self._checkpointer)
         return context.create_response(request, tokens)
 
     @Operation(

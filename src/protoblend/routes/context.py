@@ -45,7 +45,28 @@ async def confirm_revocation(follower: LogFollower, checkpointer: Checkpointer) 
 
     Any other node reads the commit log before it next grants a request.
     """
-    await asyncio.gather(follower.announce_entries(), checkpointer.store_checkpoint())
+    failure = await confirm_addition(follower, checkpointer)
+    if failure is not None:
+        detail = f"the change has taken effect, but no checkpoint has it yet: {failure.detail}"
+        raise ProblemError(failure.code, detail)
+
+
+async def confirm_addition(
+    follower: LogFollower, checkpointer: Checkpointer
+) -> ProblemError | None:
+    """Like `confirm_revocation`, but return the failure to store a checkpoint.
+
+    The answer to a change that withdraws no token must not be lost, because it has the new token.
+    """
+
+    async def store_checkpoint() -> ProblemError | None:
+        try:
+            await checkpointer.store_checkpoint()
+        except ProblemError as error:
+            return error
+        return None
+
+    return (await asyncio.gather(follower.announce_entries(), store_checkpoint()))[1]
 
 
 async def read_body(request: web.Request) -> bytes:

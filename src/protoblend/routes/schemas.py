@@ -87,6 +87,7 @@ PARAMETERS: dict[str, tuple[object, str]] = {
         Literal["all", "admin"],
         "With `admin`, only that operator's copy of the site keys is included. Default: `all`.",
     ),
+    "feature_level": (int, "The highest feature level whose state the caller can decode."),
     "format_version": (Literal["2"], "The archive format. Required from feature level 3 on."),
     "key_id": (str, "Refuse the change unless the node has this key, or already the new one."),
     "removed_names": (str, "The removed nodes that this rotation skips, separated by spaces."),

@@ -1,5 +1,6 @@
 """Copies the rounds of a running cluster into a backup, one manifest at a time."""
 
+import asyncio
 import contextlib
 import secrets
 import time
@@ -80,7 +81,9 @@ class RoundDownload:
                 self.lost_rounds.append(number)
             elif number >= oldest_payload_round:
                 keys = listed_payloads.add_manifest(manifest)
-                lost_keys |= await archives.download_uploads(self._get_records, self._archive, keys)
+                lost_keys |= await archives.download_uploads(
+                    self._get_records, self._archive, keys, is_shuffled=True
+                )
                 pairs = zip(manifest.site_ids, manifest.iterate_payload_keys(), strict=True)
                 if lost_keys and (site_ids := {site for site, key in pairs if key in lost_keys}):
                     self.lost_uploads[number] = sorted(site_ids)
@@ -111,11 +114,14 @@ class RoundDownload:
 
     async def _copy_segment(self, key: SegmentKey, root_digest: bytes) -> dict[bytes, bytes]:
         records, digests = {}, [root_digest]
-        for digest in digests:
-            for record in await self._get_records(key, [digest]):
-                records[digest] = record
-                digests += list_part_digests(record)
-                if key not in self._copied_keys:
-                    archives.write_records(self._archive, key, [record])
+        while batch := digests[: archives.CONCURRENT_REQUEST_COUNT]:
+            del digests[: len(batch)]
+            responses = await asyncio.gather(*(self._get_records(key, [item]) for item in batch))
+            for digest, response in zip(batch, responses, strict=True):
+                for record in response:
+                    records[digest] = record
+                    digests += list_part_digests(record)
+                    if key not in self._copied_keys:
+                        archives.write_records(self._archive, key, [record])
         self._copied_keys.add(key)
         return records

@@ -18,6 +18,8 @@ from protoblend.protocol.certificates import parse_withdrawal_names
 
 
 class KeyHistory(NamedTuple):
+    # The latest key epoch that a rotation has reserved, or 0. Earlier certificates are replaced.
+    cutoff_time: int
     # Of the certificates and keys that a rotation has withdrawn for good.
     withdrawn_fingerprints: set[str]
     # Of those that an installation has replaced on some node. It may have been installed again.
@@ -40,7 +42,8 @@ class KeyHistory(NamedTuple):
 
 def read_key_history(later: LaterRegistry, directories: Sequence[Path]) -> KeyHistory:
     """`directories` are the cluster directories, whose CA files also list withdrawn keys."""
-    withdrawn_fingerprints = set(later.withdrawn_fingerprints)
+    records = later.key_records
+    withdrawn_fingerprints = {key for item in records for key in item.withdrawn_fingerprints}
     names = DEFAULT_FILES.ca_certificate, TRUSTED_CERTIFICATES_FILE
     for directory, name in itertools.product(directories, names):
         with contextlib.suppress(AdminError, OSError):
@@ -48,8 +51,12 @@ def read_key_history(later: LaterRegistry, directories: Sequence[Path]) -> KeyHi
                 withdrawn_fingerprints.update(parse_withdrawal_names(list_dns_names(certificate)))
     audit_logs = [later.registry.audit_log]
     audit_logs += (list_own_entries(item.registry, later.registry) for item in later.others)
-    installations = list(map(_find_last_installations, audit_logs))
-    return KeyHistory(withdrawn_fingerprints, later.replaced_fingerprints, installations)
+    return KeyHistory(
+        max(item.epoch.start_time for item in records),
+        withdrawn_fingerprints,
+        {key for item in records for key in item.replaced_fingerprints},
+        list(map(_find_last_installations, audit_logs)),
+    )
 
 
 def _find_last_installations(audit_log: Iterable[AuditRecord]) -> dict[str, list[str]]:

@@ -30,6 +30,7 @@ from protoblend.admin.backup.withdrawn_tokens import (
 )
 from protoblend.admin.errors import AdminError
 from protoblend.control.state.joins import is_token_withdrawn
+from protoblend.control.state.key_record import KeyRecord
 from protoblend.control.state.registry import Registry
 from protoblend.protocol.tokens import ADMIN_NAME
 
@@ -62,9 +63,8 @@ class LaterRegistry(NamedTuple):
     highest_round: int
     # `registry` still has that token, because the site keys are sealed to it.
     is_admin_token_withdrawn: bool
-    # Of the server certificates and keys, as in the `KeyRecord` of any source.
-    replaced_fingerprints: set[str]
-    withdrawn_fingerprints: set[str]
+    # Those of every state that was read.
+    key_records: list[KeyRecord]
 
     @property
     def is_complete(self) -> bool:
@@ -113,8 +113,7 @@ def build_later_registry(reader: HistoryReader) -> LaterRegistry:
         ),
         is_admin_token_withdrawn=ADMIN_NAME
         in find_recorded_withdrawals(registry, registry).operator_names,
-        replaced_fingerprints={key for item in records for key in item.replaced_fingerprints},
-        withdrawn_fingerprints={key for item in records for key in item.withdrawn_fingerprints},
+        key_records=records,
     )
 
 

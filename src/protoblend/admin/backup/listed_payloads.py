@@ -25,7 +25,10 @@ class ListedPayloads:
         self._prefixes: dict[int, NDArray[np.uint64]] = {}
 
     def add_manifest(self, manifest: Manifest) -> list[PayloadKey]:
-        """Return the retained payloads that are new. Add the manifests in ascending order."""
+        """Return the retained payloads that are new, with each segment's in a pseudorandom order.
+
+        Add the manifests in ascending order.
+        """
         number = manifest.record.round
         self._prefixes = {
             key: item
@@ -40,6 +43,7 @@ class ListedPayloads:
                 rows = np.flatnonzero(ages == age)
                 listed = self._prefixes.get(payload_round, _NO_PREFIXES)
                 if len(rows := rows[~np.isin(prefixes[rows], listed)]):
+                    rows = rows[np.argsort(prefixes[rows])]
                     self._prefixes[payload_round] = np.append(listed, prefixes[rows])
                     keys += [(payload_round, manifest.get_digest(row)) for row in rows.tolist()]
         return keys

@@ -15,6 +15,7 @@ from protoblend.admin import archives
 from protoblend.admin.backup.survivors import decode_saved_state, get_change_time
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.snapshots import encode_state
+from protoblend.storage.segments import UNREADABLE_FILE_ERRNOS, suppress_file_damage
 
 CLUSTER_PREFIX = "cluster/"
 # Equal copies. Backups of 0.3.0 and earlier have only the first.
@@ -22,6 +23,7 @@ SNAPSHOT_MEMBERS = "snapshot", "snapshot-copy"
 # Between them, and padded so that no disk block holds a part of both. Older backups lack it.
 _ID_COPY_MEMBER = "cluster-id-copy.toml"
 _BLOCK_SIZE_BYTES = 4096
+_READ_SIZE_BYTES = 1 << 20
 # The names of the members before it, as JSON. Backups of 0.3.0 and earlier lack it.
 LIST_MEMBER = "members.json"
 # Of a ZIP member: the signature, the CRC, and the sizes of the content, name and extra field.
@@ -66,7 +68,7 @@ def repair_backup(path: Path, scratch_directory: Path) -> Path:
         archives.read_header(archive)
         verify_member_list(archive)
         return path
-    copy_path = scratch_directory / "repaired-backup"
+    path, copy_path = _copy_if_unreadable(path, scratch_directory), scratch_directory / "repaired"
     with contextlib.suppress(*archives.DAMAGE_ERRORS):
         with path.open("rb") as file, zipfile.ZipFile(copy_path, "x") as copy:
             for name, content in _iterate_intact_members(file, path.stat().st_size):
@@ -83,6 +85,22 @@ def repair_backup(path: Path, scratch_directory: Path) -> Path:
                 copy.writestr(archives.HEADER_MEMBER, msgspec.json.encode(header))
         return copy_path
     return path
+
+
+def _copy_if_unreadable(path: Path, scratch_directory: Path) -> Path:
+    """Return `path`, or a copy with zeros for each block that the device cannot read."""
+    with suppress_file_damage(UNREADABLE_FILE_ERRNOS), path.open("rb") as file:
+        while file.read(_READ_SIZE_BYTES):
+            pass
+        return path
+    with path.open("rb", 0) as source, (copy_path := scratch_directory / "read").open("xb") as copy:
+        for offset in range(0, size_bytes := path.stat().st_size, _BLOCK_SIZE_BYTES):
+            block = bytes(min(_BLOCK_SIZE_BYTES, size_bytes - offset))
+            with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
+                source.seek(offset)
+                block = source.read(len(block))
+            copy.write(block)
+    return copy_path
 
 
 def _find_cluster_id(archive: zipfile.ZipFile) -> str:

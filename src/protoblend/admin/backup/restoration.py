@@ -20,6 +20,7 @@ from protoblend.admin.backup.histories import History
 from protoblend.admin.backup.key_history import read_key_history
 from protoblend.admin.backup.later_registry import LaterRegistry
 from protoblend.admin.backup.listed_payloads import ListedPayloads
+from protoblend.admin.backup.old_nodes import update_old_nodes
 from protoblend.admin.backup.restored_admin import replace_admin_token
 from protoblend.admin.backup.restored_bundles import write_restored_bundles
 from protoblend.admin.backup.state_rules import adopt_later_state, merge_key_records
@@ -90,7 +91,7 @@ def create_restored_cluster(
     require_new_directory(directory)
     # `source.state` may also be the old cluster's history, whose round number the link records.
     state, later = copy.copy(source.state), source.later
-    old_cluster = later.named.cluster
+    old_cluster, node_notes = update_old_nodes(later.named, source.backup_directory)
     is_rehearsal = config is not None and config.is_local
     if config is None:
         _require_stopped_nodes(old_cluster)
@@ -136,7 +137,7 @@ def create_restored_cluster(
         state.room_type_valid_rounds = named_state.room_type_valid_rounds
     else:
         state.void_all_blends(state.round)
-    merge_key_records(state, later, key_history.withdrawn_fingerprints)
+    merge_key_records(state, key_history)
     snapshot = encode_state(state)
     bundles.write_restore_snapshot(cluster, snapshot)
     save_registry(cluster, snapshot)
@@ -157,7 +158,7 @@ def create_restored_cluster(
         kept_receipt_count,
         last_expired_round,
         incomplete_rounds,
-        notes,
+        [*node_notes, *notes],
     )
 
 

@@ -71,8 +71,13 @@ def write_restored_bundles(
         record_replacements(directory, read_replacements(source))
         with contextlib.suppress(ConfigError):
             record_start_times(directory, read_start_times(source))
+    if key_history.cutoff_time:
+        name = certificates.load_authority(directory).name
+        save_cutoff_times(directory, {name: key_history.cutoff_time})
     ca_paths = {directory / DEFAULT_FILES.ca_certificate, directory / config.trusted_certificates}
-    certificates.publish_cutoff_time(certificates.load_authority(directory), ca_paths)
+    certificates.publish_cutoff_time(
+        certificates.load_authority(directory), ca_paths, key_history.withdrawn_fingerprints
+    )
     notes = _write_admin_token(sources, registry, directory)
     bundles.write_generation(directory, create_generation())
     old_bundles = [copies[0] for copies in old_nodes]

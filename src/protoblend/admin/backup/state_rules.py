@@ -5,16 +5,15 @@ A test fails if `ClusterState` has a field without a rule. See journal/restore-s
 
 import copy
 import enum
-from collections.abc import Iterable
-
-from msgspec.structs import replace
 
 from protoblend.admin.backup.histories import get_feature_level
+from protoblend.admin.backup.key_history import KeyHistory
 from protoblend.admin.backup.later_registry import LaterRegistry
 from protoblend.control.state.commands import FEATURE_LEVEL_0_4_0
+from protoblend.control.state.key_record import KeyRecord
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.registry import Registry
-from protoblend.protocol.admin import Versions
+from protoblend.protocol.admin import KeyEpoch, Versions
 
 
 class Rule(enum.Enum):
@@ -68,14 +67,11 @@ def adopt_later_state(state: ClusterState, later: LaterRegistry) -> None:
         setattr(state, name, copy.deepcopy(next(item for item in values if item is not None)))
 
 
-def merge_key_records(
-    state: ClusterState, later: LaterRegistry, withdrawn_fingerprints: Iterable[str]
-) -> None:
-    """Give `state` the replaced keys of every source, and `withdrawn_fingerprints`."""
+def merge_key_records(state: ClusterState, key_history: KeyHistory) -> None:
     # The upgrade to this level starts a new record.
     state.raise_versions(Versions(FEATURE_LEVEL_0_4_0))
-    state.key_record = replace(
-        state.key_record,
-        replaced_fingerprints=tuple(sorted(later.replaced_fingerprints)),
-        withdrawn_fingerprints=tuple(sorted(withdrawn_fingerprints)),
+    state.key_record = KeyRecord(
+        KeyEpoch(key_history.cutoff_time),
+        replaced_fingerprints=tuple(sorted(key_history.replaced_fingerprints)),
+        withdrawn_fingerprints=tuple(sorted(key_history.withdrawn_fingerprints)),
     )

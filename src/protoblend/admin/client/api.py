@@ -15,6 +15,7 @@ import msgspec
 from protoblend.admin.client.saved_registry import REGISTRY_FILE, save_registry
 from protoblend.admin.client.transport import AdminTransport, Target
 from protoblend.config.cluster import Cluster
+from protoblend.control.state.commands import FEATURE_LEVEL
 from protoblend.protocol.admin import (
     CA_SIGNATURE_HEADER,
     AuditEntry,
@@ -189,7 +190,9 @@ class AdminClient:
         # A node checks only its own batch.
         if action != "enroll" and len(all_ids) > MAX_SITES_PER_ADMIN_REQUEST:
             await self.require_sites(all_ids)
-        batch_tokens = await change_batches(all_ids, change_batch)
+        batch_tokens = await change_batches(
+            split_batches(all_ids, MAX_SITES_PER_ADMIN_REQUEST), change_batch
+        )
         if action in ("revoke", "rotate", "exclude"):
             await self.save_registry()
         tokens = dict(item for batch in batch_tokens for item in batch.items())
@@ -229,7 +232,9 @@ class AdminClient:
             details = (entry.detail for entry in entries if entry.action == "sites delete")
             deleted_ids = {site_id for detail in details for site_id in detail.split(", ")}
             _refuse_unknown_sites([item for item in unknown_ids if item not in deleted_ids])
-        deletions = await change_batches(all_ids, delete_batch)
+        deletions = await change_batches(
+            split_batches(all_ids, MAX_SITES_PER_ADMIN_REQUEST), delete_batch
+        )
         await self.save_registry()
         return max(deletions, key=lambda item: item.receipts_expire_at or 0, default=SiteDeletion())
 
@@ -383,7 +388,8 @@ class AdminClient:
 
     async def get_snapshot(self, site_keys: Literal["all", "admin"] = "all") -> bytes:
         """Return the sites, settings and list of retained rounds, in an opaque format."""
-        return await self._transport.request("GET", f"/v1/admin/snapshot?site_keys={site_keys}")
+        path = add_query("/v1/admin/snapshot", site_keys=site_keys, feature_level=FEATURE_LEVEL)
+        return await self._transport.request("GET", path)
 
     async def pin_retention(self, pin_id: str) -> None:
         """Let no round expire for `RETENTION_PIN_SECONDS`. Does nothing below feature level 5."""
@@ -488,18 +494,19 @@ def _suppress_problem(code: ErrorCode) -> Iterator[None]:
 
 
 async def change_batches(
-    site_ids: list[str], change_batch: Callable[[list[str]], Awaitable[_Item]]
+    batches: Iterable[list[str]], change_batch: Callable[[list[str]], Awaitable[_Item]]
 ) -> list[_Item]:
     results: list[_Item] = []
+    site_counts = list(map(len, batches := list(batches)))
     try:
-        for batch in split_batches(site_ids, MAX_SITES_PER_ADMIN_REQUEST):
+        for batch in batches:
             results.append(await change_batch(batch))
     except ProblemError as error:
         if not results:
             raise
         detail = (
-            f"{error.detail}; the first {len(results) * MAX_SITES_PER_ADMIN_REQUEST:,} of "
-            f"{len(site_ids):,} sites have changed, so repeat the command"
+            f"{error.detail}; the first {sum(site_counts[: len(results)]):,} of "
+            f"{sum(site_counts):,} sites have changed, so repeat the command"
         )
         raise ProblemError(error.code, detail) from None
     return results

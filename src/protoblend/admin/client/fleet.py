@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Mapping
 
 import msgspec
 
-from protoblend.admin.client.api import AdminClient, add_query, change_batches
+from protoblend.admin.client.api import AdminClient, add_query, change_batches, split_batches
 from protoblend.control.state.commands import FEATURE_LEVEL_0_4_0
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
@@ -48,22 +48,29 @@ class FleetClient:
     async def configure_sites(self, changes: Mapping[str, SettingsChange]) -> None:
         """Apply to each site its change. An unknown site stops the call before any change."""
 
-        async def change_batch(site_ids: list[str]) -> None:
+        def create_message(site_ids: list[str]) -> SiteGroups:
             groups = collections.defaultdict(list)
             for site_id in site_ids:
                 groups[changes[site_id]].append(site_id)
-            message = SiteGroups([SiteGroup(ids, change) for change, ids in groups.items()])
-            # The audit entry repeats the message.
-            if len(msgspec.json.encode(message)) > MAX_BODY_SIZE_BYTES // 2:
-                await change_batch(site_ids[::2])
-                await change_batch(site_ids[1::2])
-            else:
-                await self._client.send_change("PATCH", "/v1/admin/site-settings", message)
+            return SiteGroups([SiteGroup(ids, change) for change, ids in groups.items()])
 
+        def split_by_size(site_ids: list[str]) -> list[list[str]]:
+            # The audit entry repeats the message.
+            if len(msgspec.json.encode(create_message(site_ids))) <= MAX_BODY_SIZE_BYTES // 2:
+                return [site_ids]
+            middle = len(site_ids) // 2
+            return split_by_size(site_ids[:middle]) + split_by_size(site_ids[middle:])
+
+        async def change_batch(site_ids: list[str]) -> None:
+            message = create_message(site_ids)
+            await self._client.send_change("PATCH", "/v1/admin/site-settings", message)
+
+        parts = split_batches(list(changes), MAX_SITES_PER_ADMIN_REQUEST)
+        batches = [batch for part in parts for batch in split_by_size(part)]
         # A node checks only its own batch.
-        if len(changes) > MAX_SITES_PER_ADMIN_REQUEST:
+        if len(batches) > 1:
             await self._client.require_sites(list(changes))
-        await change_batches(list(changes), change_batch)
+        await change_batches(batches, change_batch)
         await self._client.save_registry()
 
     async def list_room_types(self) -> list[str]:

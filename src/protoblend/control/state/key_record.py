@@ -43,7 +43,7 @@ class KeyRecord(msgspec.Struct, frozen=True):
 
     def create_restored_record(self, now: float) -> "KeyRecord":
         """The old cluster may have issued certificates between the snapshot and `now`."""
-        return replace(self, epoch=KeyEpoch(unrecorded_until=now), refused_node_names=())
+        return replace(self, epoch=KeyEpoch(self.epoch.start_time, now), refused_node_names=())
 
 
 def format_exclusions(removed_names: Iterable[str]) -> str:

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import io
+import math
 import os
 import zipfile
 from pathlib import Path
@@ -12,6 +13,7 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
+from protoblend.admin import archives
 from protoblend.admin.backup import download
 from protoblend.admin.backup.backups import RestoreOptions, create_backup, restore_backup
 from protoblend.admin.backup.scratch import open_scratch_directory
@@ -388,3 +390,53 @@ def test_a_restore_can_replace_the_working_directory(machine, prod, backup, monk
     (directory := machine.create_path("restored")).mkdir()
     monkeypatch.chdir(directory)
     assert restore_backup(backup, Path(), RestoreOptions()).cluster.directory == directory
+
+
+@pytest.mark.parametrize(("size_bytes", "max_request_count"), [(16, 16), (1024, 44)])
+async def test_requests_grow_up_to_a_size_limit(
+    prod, tmp_path, monkeypatch, size_bytes, max_request_count
+):
+    monkeypatch.setattr(archives, "_REQUEST_SIZE_BYTES", 1 << 20)
+    monkeypatch.setattr(archives, "_REQUEST_SECONDS", math.inf)
+    items = (index.to_bytes(size_bytes) for index in range(40_000))
+    payloads, response_sizes = {compute_digest(item): item for item in items}, []
+    lost_digest = list(payloads)[20_000]
+
+    async def get_records(key, digests):
+        response_sizes.append(len(digests) * size_bytes)
+        return [payloads[digest] for digest in digests if digest != lost_digest]
+
+    with archives.create_archive(path := tmp_path / "large", "backup", prod.cluster) as archive:
+        keys = [(1, digest) for digest in payloads]
+        lost_keys = await archives.download_uploads(get_records, archive, keys, is_shuffled=True)
+    assert lost_keys == {(1, lost_digest)}
+    assert len(response_sizes) <= max_request_count
+    assert max(response_sizes) <= 1 << 20
+    with archives.open_archive(path, "backup") as (archive, _):
+        names = [name for _, name in archives.list_record_members(archive)]
+        members = [archives.read_records(archive, name) for name in names]
+    assert max(map(len, members)) == 256
+    assert set().union(*members) == payloads.keys() - {lost_digest}
+
+
+@pytest.mark.parametrize("block_index", [0, -1])
+def test_an_unreadable_block_is_skipped_like_a_damaged_one(
+    machine, prod, backup, monkeypatch, block_index
+):
+    start = range(0, backup.stat().st_size - 22, 4096)[block_index]
+    open_file = io.open
+
+    class FailingFile(io.FileIO):
+        def read(self, size=-1):
+            if self.tell() < start + 4096 and (size < 0 or self.tell() + size > start):
+                raise OSError(errno.EIO, "Input/output error")
+            return super().read(size)
+
+    def open_backup(path, *arguments, **options):
+        is_backup = str(path) == str(backup)
+        return FailingFile(path) if is_backup else open_file(path, *arguments, **options)
+
+    monkeypatch.setattr(io, "open", open_backup)
+    with pytest.raises(AdminError, match="not an intact backup"):
+        machine.restore_backup(backup, prod)
+    assert list(machine.restore_backup(backup, prod, skips=True).state.closed_rounds) == [1, 2, 3]

@@ -1,11 +1,17 @@
 """The round numbers, times and node options of a restored or recovered cluster."""
 
 import re
+import shutil
 
 import pytest
 
+from protoblend.admin.backup import restoration
+from protoblend.admin.backup.backups import RestoreOptions, restore_backup
+from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles
+from protoblend.admin.provisioning.addresses import create_address
 from protoblend.config.node import load_node_bundle
+from protoblend.replication.voters import Membership, Voter
 from tests.unit.control.state.test_machine import create_commit
 
 
@@ -105,3 +111,23 @@ def test_a_cluster_that_ran_after_its_recovery_is_recognized_with_a_slow_clock(m
     machine.now -= 3600
     token = prod.issue_token("later-site")
     assert token in machine.recover_cluster(prod).list_tokens()
+
+
+@pytest.mark.parametrize("source", ["cluster.toml", "membership"])
+def test_an_outdated_directory_restores_the_last_nodes(machine, prod, monkeypatch, source):
+    copy = shutil.copytree(prod.directory, machine.create_path("copy"))
+    node = create_address("127.0.0.1:9000", "aggregator", prod.cluster.nodes)
+    if source == "membership":
+        voters = {node.name: Voter(node, "disk")}
+        prod.state.membership = Membership(voters=voters, removed_names=("node1",))
+    else:
+        bundles.update_cluster(prod.cluster, nodes=[node], removed_node_names=["node1"])
+    backup, options = prod.create_backup(), RestoreOptions(None, copy, True)
+    prod.delete_directory()
+    with monkeypatch.context() as patch:
+        patch.setattr(restoration, "is_listening", lambda host, port: port == node.port)
+        with pytest.raises(AdminError, match=r"node2 .* still listens"):
+            restore_backup(backup, machine.create_path("refused"), options)
+    result = restore_backup(backup, machine.create_path("restored"), options)
+    assert result.cluster.nodes == [node]
+    assert "last nodes were node2" in result.notes[0]

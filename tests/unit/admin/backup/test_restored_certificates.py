@@ -26,6 +26,7 @@ from protoblend.control.state.commands import RecordKeys
 from tests.cluster.test_refused_keys import set_node_options
 from tests.support.certificates import install_files
 from tests.support.cluster import create_own_certificate
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def install_own_certificate(prod, directory, host="127.0.0.1"):
@@ -321,3 +322,34 @@ def test_the_commit_log_shows_a_replacement_from_another_directory(
     served = (tmp_path / "new/node1/server.pem").read_bytes()
     assert (served == pairs["a"][0].read_bytes()) == is_kept
     assert ("The certificate of the old node1 was replaced, and was not kept." in notes) != is_kept
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_a_rotation_from_another_directory_stays_in_force(machine, prod, is_in_backup):
+    start_time = certificates.load_authority(prod.directory).prepare_cutoff().start_time
+    backup = prod.create_backup()
+    prod.apply_command(RecordKeys, "secrets rotate nodes", start_time=start_time)
+    if is_in_backup:
+        backup = prod.create_backup()
+        prod.lose_disk()
+    prod.stop()
+    restored = machine.restore_backup(backup, prod, trusts=is_in_backup)
+    assert restored.state.key_record.epoch.start_time == start_time
+    for name in ("ca.pem", "node1/server.pem"):
+        certificate = certificates.load_certificates(restored.directory / name)[0]
+        assert get_cutoff_time(certificate) == start_time
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="restore_keeps_unrecorded_replacement"
+)
+def test_a_certificate_that_was_replaced_only_on_its_machine_does_not_return(prod, tmp_path):
+    certificate = install_own_certificate(prod, tmp_path / "own")
+    machine_bundle = shutil.copytree(prod.directory / "node1", tmp_path / "machine")
+    chain_path, key_path, _ = create_own_certificate(tmp_path / "second", "127.0.0.1")
+    shutil.copy(chain_path, machine_bundle / "server.pem")
+    shutil.copy(key_path, machine_bundle / "server.key")
+    restore_cluster(prod, tmp_path / "new")
+    served = (tmp_path / "new/node1/server.pem").read_bytes()
+    with check_promise():
+        assert served != certificate

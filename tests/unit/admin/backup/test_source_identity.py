@@ -20,6 +20,7 @@ from protoblend.protocol.joins import JoinTokenSummary
 from protoblend.protocol.site_settings import SiteSettings
 from tests.cluster.test_refused_keys import set_node_options
 from tests.support.offline_clusters import OfflineCluster
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def write_log(cluster, entry_count=0):
@@ -160,3 +161,19 @@ def test_tokens_are_current_only_with_the_whole_log(machine, prod, lost_pattern)
     output = "\n".join(_describe_credentials(machine.restoration.later))
     assert ("are current" in output) == (lost_pattern is None)
     assert ("joins with the join tokens 12ab" in output) == (lost_pattern is not None)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="restore_lacks_unseen_revocation")
+@pytest.mark.parametrize("has_old_copy", [False, True])
+def test_a_revocation_that_no_source_has_is_kept(machine, prod, has_old_copy):
+    """Another directory made it after the backup. Without a copy, the backup is trusted."""
+    backup = prod.create_backup()
+    old_copy = shutil.copytree(prod.data_directory, machine.create_path("data"))
+    prod.change_site("revoke", "a")
+    prod.lose_disk()
+    if has_old_copy:
+        old_copy.rename(prod.data_directory)
+    restored = machine.restore_backup(backup, prod, trusts=not has_old_copy)
+    assert restored.state.has_token("b")
+    with check_promise():
+        assert not restored.state.has_token("a")

@@ -8,8 +8,10 @@ import pytest
 from aiohttp import web
 
 from protoblend.admin.client.api import AdminClient
+from protoblend.admin.client.fleet import FleetClient
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.site_settings import SettingsChange
 
 
 @pytest.fixture
@@ -149,3 +151,16 @@ async def test_only_the_attempts_at_one_change_share_a_change_id(cluster):
         for _ in range(2):
             await client.change_sites(["bus-1"], "include")
     assert change_ids[0] == change_ids[1] != change_ids[2]
+
+
+@pytest.mark.parametrize("is_site_unknown", [False, True])
+async def test_a_change_that_needs_two_requests_is_checked_first_or_reports_its_progress(
+    is_site_unknown,
+):
+    changes = {f"site-{i}": SettingsChange(hardware=f"{i:060}") for i in range(5000)}
+    client, refusal = AsyncMock(), ProblemError(ErrorCode.CHANGE_REFUSED, "refused")
+    client.require_sites.side_effect = refusal if is_site_unknown else None
+    client.send_change.side_effect = [b"", refusal]
+    with pytest.raises(ProblemError, match="^refused$" if is_site_unknown else "2,500 of 5,000"):
+        await FleetClient(client).configure_sites(changes)
+    assert client.send_change.call_count == (0 if is_site_unknown else 2)
