@@ -63,3 +63,10 @@ tests alone on a small machine. The whole suite has not run in that order.
 `test_silent_sensor_has_the_status_no_data_until_its_next_row` failed in CI. The agent sleeps up to 1 s before it reads the open round, and
 the mock's round lasted 1 s. The agent then saw the next round, of 600 s, and waited up to 300 s to upload, as designed. Six more tests or helpers scheduled
 such a round. The mock now extends a round until it has an upload, and the agent's tests keep all later rounds short too.
+
+## Uploads that miss rounds of 2 s
+
+`test_rejoin_while_the_rounds_of_the_payloads_expire[empty]` failed once at a load of 160: some sites had no blend within 64 s. On three cores, it
+passed beside 10 busy processes. Beside 28, it failed in the same way before its first fault. The nodes computed every round within 0.1 s, but most
+rounds had no upload, and the 150 sites needed 25 s to start. The likely cause is the front ends' niceness of 8: beside nine busy processes for each core,
+a front end gets about 2% of one. That niceness protects the close and replication, so it belongs to the design of overload. The test was not changed.

@@ -67,6 +67,9 @@ def parse_column_options(
     if time_format and "%" not in time_format and time_format not in ("excel", "seconds"):
         message = f"{time_format!r} is not excel, seconds or a format such as '%d/%m/%Y %H:%M'"
         raise typer.BadParameter(message, param_hint="--time-format")
+    if time_format and ("%I" in time_format) != ("%p" in time_format):
+        message = f"{time_format!r} needs both %I and %p for hours up to 12, or else %H alone"
+        raise typer.BadParameter(message, param_hint="--time-format")
     return ColumnOptions(
         label=label,
         time=time,

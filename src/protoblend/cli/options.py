@@ -1,5 +1,6 @@
 """Options and helpers that several commands share."""
 
+import copy
 import functools
 import re
 from collections.abc import Awaitable, Callable, Sequence
@@ -7,6 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
+from typer.core import TyperCommand, TyperOption
 
 if TYPE_CHECKING:
     from protoblend.admin.client.api import AdminClient
@@ -31,11 +33,31 @@ ParametersOption = Annotated[
 ]
 
 
+class _Command(TyperCommand):
+    """Refuses two values of an option that takes one. The parser would keep only the last."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        command = copy.copy(self)
+        command.params = list(map(copy.copy, self.params))
+        options = [
+            each
+            for each in command.params
+            if isinstance(each, TyperOption) and not (each.multiple or each.is_flag)
+        ]
+        for option in options:
+            option.multiple = True
+        values = command.make_parser(ctx).parse_args(list(args))[0]
+        for option in options:
+            if len(set(values.get(option.name or "", ()))) > 1:
+                raise typer.BadParameter("it takes one value, but has several", ctx, option)
+        return super().parse_args(ctx, args)
+
+
 class _CommandGroup(typer.Typer):
     """Refuses `-` for every `Path` parameter. One that accepts it for a stream is a `str`."""
 
     def command(self, *arguments: Any, **options: Any) -> Callable[[Any], Any]:
-        register = super().command(*arguments, **options)
+        register = super().command(*arguments, cls=_Command, **options)
 
         def register_checked(function: Callable[..., object]) -> Callable[..., object]:
             @functools.wraps(function)

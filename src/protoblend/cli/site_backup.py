@@ -7,18 +7,14 @@ import typer
 
 from protoblend.cli.output import format_count, print_line
 from protoblend.cli.site_state import StateOption, require_directory_owner
-from protoblend.errors import ExpectedError
 
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The site's backup.")]
 
 
 def back_up_site(file: FileArgument, state_directory: StateOption) -> None:
-    """Save a site's labels and encoder in a new file, whether or not the agent runs."""
+    """Save a site's labels and encoder in a file, whether or not the agent runs."""
     from protoblend.site.state.backups import write_backup
 
-    # The file may hold the only copy of a lost device's labels.
-    if file.exists():
-        raise ExpectedError(f"{file} already exists; choose another file name")
     samples = format_count(write_backup(state_directory, file), "labelled sample")
     print_line(f"Wrote {file} with {samples}. They are raw rows, so keep it private.")
 

@@ -94,11 +94,14 @@ def label_rows(
         typer.Option(help="What a single time marks: a moment, or a bound of an interval."),
     ] = None,
     in_column: Annotated[
-        str | None,
-        typer.Option(metavar="NAME[=VALUE]", help="The entries, such as in or direction=in."),
+        list[str] | None,
+        typer.Option(
+            metavar="NAME[=VALUE]",
+            help="The entries, such as in or direction=in. Repeat it for each door.",
+        ),
     ] = None,
     out_column: Annotated[
-        str | None,
+        list[str] | None,
         typer.Option(metavar="NAME[=VALUE]", help="The exits, such as out or direction=out."),
     ] = None,
     amount_column: Annotated[
@@ -106,8 +109,11 @@ def label_rows(
         typer.Option(metavar="NAME", help="The people of a line with a direction. Default: 1."),
     ] = None,
     is_cumulative: Annotated[
-        bool, typer.Option("--cumulative", help="The entries and exits are running totals.")
-    ] = False,
+        bool | None,
+        typer.Option(
+            "--cumulative/--no-cumulative", help="Whether the entries and exits are running totals."
+        ),
+    ] = None,
     initial_count: Annotated[
         int | None,
         typer.Option(
@@ -172,8 +178,8 @@ def label_rows(
     options = LabelOptions(
         end_column=end_column,
         time_marks=time_marks,
-        in_column=in_column,
-        out_column=out_column,
+        in_columns=in_column or (),
+        out_columns=out_column or (),
         amount_column=amount_column,
         is_cumulative=is_cumulative,
         initial_count=initial_count,

@@ -206,7 +206,7 @@ def check_label_file(content):
     try:
         stream = io.StringIO(content.decode(errors="replace"), newline=None)
         options = LabelOptions(
-            time_marks="end", in_column="in", out_column="out", daily_reset=ClockTime(3)
+            time_marks="end", in_columns=["in"], out_columns=["out"], daily_reset=ClockTime(3)
         )
         has_passages = content.startswith(b"in")
         labels = read_label_file(

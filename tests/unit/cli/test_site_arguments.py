@@ -34,11 +34,18 @@ def run_agent(directory, token, text, *options):
     return run_cli(*arguments, input=text, cwd=directory, expected_status=1).stderr
 
 
-def test_a_backup_replaces_no_file(state_directory, tmp_path):
-    (path := tmp_path / "backup").write_text("the old device's labels")
-    result = run_cli("site", "backup", path, "--state", state_directory, expected_status=1)
-    assert "already exists" in result.stderr
-    assert path.read_text() == "the old device's labels"
+def test_a_backup_replaces_only_an_earlier_one_of_its_labels(state_directory, tmp_path):
+    path = tmp_path / "backup"
+    for _ in range(2):
+        assert not run_cli("site", "backup", path, "--state", state_directory).stderr
+    content = path.read_bytes()
+    with SiteStore(tmp_path / "new-device") as store:
+        store.set_encoder(create_encoder(3))
+        store.model.add_samples(2 * np.eye(3), [0, 1, 2])
+        store.save()
+    result = run_cli("site", "backup", path, "--state", tmp_path / "new-device")
+    assert "backup.replaced-1" in result.stderr
+    assert (tmp_path / "backup.replaced-1").read_bytes() == content != path.read_bytes()
 
 
 @pytest.mark.parametrize("command", ["reset", "label-requests", "label --now 3"])
@@ -88,3 +95,18 @@ def test_a_time_format_without_a_directive_is_refused(state_directory):
     options = ["--time-format", "MM/DD/YYYY"]
     errors = import_labels(state_directory, "", *options, expected_status=2)
     assert "such as '%d/%m/%Y %H:%M'" in errors
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        (["--time-zone", "UTC", "--time-zone=+01:00"], "'--time-zone': it takes one value"),
+        (["--time-zone", "UTC", "--time-zone", "UTC"], "no row under its header"),
+        (["--time-format", "%d/%m/%Y %H:%M %p"], "both %I and %p"),
+    ],
+)
+def test_an_option_that_would_be_ignored_is_refused(state_directory, options, expected):
+    status = 1 if "header" in expected else 2
+    assert expected in import_labels(
+        state_directory, "time,label\n", *options, expected_status=status
+    )

@@ -1,5 +1,7 @@
 """Turns a label file into periods with labels."""
 
+import collections
+import itertools
 import logging
 from collections.abc import Callable
 from datetime import UTC, datetime, tzinfo
@@ -30,6 +32,8 @@ MAX_LABEL_COUNT = 65_536
 # A room may be empty for a week. A longer period, or a day with one count, has a wrong date.
 _MAX_EMPTY_SECONDS, _MAX_OCCUPIED_SECONDS = 7 * 86400, 86400
 _MIN_PARALLEL_TIME_COUNT = 4
+# On a 12-hour timetable, an earlier hour than this that follows a later one is in the afternoon.
+_MORNING_HOUR = 8
 # The year 5138.
 _MAX_UNIX_SECONDS = 1e11
 
@@ -55,7 +59,7 @@ def read_label_file(
         starts, ends = _find_bounds(table, lines, max_hold_seconds)
         counts = np.array([line.counts for line in lines])
         counts[[bool(line.count_error) for line in lines]] = np.nan
-        if label_options.in_column:
+        if label_options.in_columns:
             if table.time_marks is None and ends is None and not table.has_single_passages:
                 raise ValueError(
                     f"say what {table.time_name[:40]!r} marks: pass --time-marks start or "
@@ -64,16 +68,20 @@ def read_label_file(
                 )
             if ends is None and table.time_marks == "start":
                 ends = starts + _find_lengths(-starts, np.median)
-            indices, starts, ends, counts = compute_occupancy(
+            if ends is not None and not label_options.is_cumulative:
+                _refuse_repeated_intervals(lines, starts)
+            indices, starts, ends, counts, errors = compute_occupancy(
                 starts, ends, counts, label_options, options.time_zone
             )
+            for index, error in errors.items():
+                lines[index] = lines[index]._replace(count_error=error)
             lines = [lines[index] for index in indices]
         else:
             _refuse_parallel_series(starts, counts.ravel())
             if table.time_marks == "end" and ends is not None:
                 starts = np.maximum(starts, ends - max_hold_seconds)
         periods = _create_periods(
-            lines, starts, ends, counts.ravel(), max_hold_seconds, bool(label_options.in_column)
+            lines, starts, ends, counts.ravel(), max_hold_seconds, bool(label_options.in_columns)
         )
     except PeriodError as error:
         raise ValueError(f"line {lines[error.index].line_number}: {error.reason}") from None
@@ -141,9 +149,39 @@ def _find_bounds(
             "its time of day may have passed midnight without a new date; write such hours as 24 "
             "and above, or sort the lines",
         )
+    if all(line.half_day_hour for line in lines) and np.sign(np.diff(starts)).sum() >= 0:
+        _refuse_afternoon_hours(lines, starts)
     if table.time_marks == "end":
         return starts - _find_lengths(starts, _find_mode), starts
     return starts, ends[0] if ends else None
+
+
+def _refuse_afternoon_hours(lines: list[LabelLine], starts: NDArray[np.float64]) -> None:
+    """A timetable may go on from 11:00 or 12:00 to 1:00 of the same day."""
+    for index, (previous, line) in enumerate(itertools.pairwise(lines), 1):
+        is_earlier = -43200 < starts[index] - starts[index - 1] < 0
+        if is_earlier and (line.half_day_hour or 0) < _MORNING_HOUR <= (
+            previous.half_day_hour or 0
+        ):
+            raise PeriodError(
+                index,
+                "its hour may be in the afternoon; if so, write the hours from 13 to 23, and "
+                "otherwise sort the lines",
+            )
+
+
+def _refuse_repeated_intervals(lines: list[LabelLine], starts: NDArray[np.float64]) -> None:
+    """Unnamed doors give every interval equally many lines. An open one may be exported twice."""
+    keys = list(zip(starts.tolist(), (line.other_cells for line in lines), strict=True))
+    line_counts = collections.Counter(keys)
+    min_count = min(line_counts.values())
+    for index in reversed(range(len(keys))):
+        if line_counts[keys[index]] > min_count:
+            raise PeriodError(
+                index,
+                "an earlier line has the same interval. Delete the incomplete one, or if it is "
+                "another door's, add a column that names the door",
+            )
 
 
 def _is_midnight(seconds: float, time_zone: tzinfo | None) -> bool:

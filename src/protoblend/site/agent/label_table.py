@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections.abc import Sequence
 from datetime import time as ClockTime
 from typing import Literal, NamedTuple, TextIO
 
@@ -30,6 +31,9 @@ _PASSAGE_WORDS = _ENTRY_WORDS | _EXIT_WORDS | {"footfall", "passages"}
 _AMOUNT_WORDS = names.create_word_set("count amount people persons passengers pax visitors guests")
 _DURATION_WORDS = names.create_word_set("duration length interval minutes seconds")
 _TIME_VALUE = re.compile(r"\d\d?:\d\d(?!:\w\w:)|1\d{9}(\d{3})*(\.\d*)?$|\d+[-/.]\w+[-/.]\d+[ T]")
+_HALF_DAY = re.compile(r"(?<![a-z])[ap]\.?m\.?$", re.IGNORECASE)
+# An hour of 1 to 12, in a cell that is not in ISO 8601's own form.
+_HALF_DAY_HOUR = re.compile(r"(?:^|\s)(0?[1-9]|1[0-2]):\d\d(?::\d\d)?$")
 _PASSAGE_ADVICE = "for entries and exits, pass --in-column and --out-column"
 
 
@@ -40,12 +44,12 @@ class LabelOptions(NamedTuple):
     # What a single time column marks. Default: what its name says, or else an event.
     time_marks: Literal["event", "start", "end"] | None = None
     # Each is NAME for a column of numbers, or NAME=VALUE for the lines of that direction.
-    in_column: str | None = None
-    out_column: str | None = None
+    in_columns: Sequence[str] = ()
+    out_columns: Sequence[str] = ()
     # With NAME=VALUE: the number of people of each line. Default: 1.
     amount_column: str | None = None
-    # Whether the numbers of entries and exits are running totals.
-    is_cumulative: bool = False
+    # Whether the numbers of entries and exits are running totals. None if undeclared.
+    is_cumulative: bool | None = None
     # The people in the room before the first line, or at the first running totals. Default: 0, if
     # those totals are equal.
     initial_count: int | None = None
@@ -61,6 +65,10 @@ class LabelLine(NamedTuple):
     counts: list[float]
     # Describes a cell of `counts` that is neither a number nor absent, or is empty.
     count_error: str
+    # The cells that are neither times nor counts, such as a door's name.
+    other_cells: tuple[str, ...] = ()
+    # The hour of the first time, if it may be that of a 12-hour clock without AM or PM.
+    half_day_hour: int | None = None
 
 
 class LabelTable(Table[LabelLine]):
@@ -71,15 +79,20 @@ class LabelTable(Table[LabelLine]):
         # (column, value) of the entries and of the exits. The value is empty for numbers.
         self._passages = [
             (name, normalize_text(value).casefold())
-            for column in (label_options.in_column, label_options.out_column)
-            for name, _, value in [(column or "").partition("=")]
-            if column
+            for column in (*label_options.in_columns, *label_options.out_columns)
+            for name, _, value in [column.partition("=")]
         ]
-        if len(self._passages) == 1 or len({bool(value) for _, value in self._passages}) > 1:
+        self._entry_count = len(label_options.in_columns)
+        is_paired = bool(label_options.in_columns) == bool(label_options.out_columns)
+        if not is_paired or len({bool(value) for _, value in self._passages}) > 1:
             raise ValueError("pass both --in-column and --out-column, as NAME or as NAME=VALUE")
+        if label_options.is_cumulative and len(self._passages) > 2:
+            raise ValueError("--cumulative needs one counter; export the doors' interval totals")
         self._has_directions = any(value for _, value in self._passages)
-        # By the text of an interval with passages.
+        # By the text of an interval with passages, or of an event with an identifier.
         self._line_numbers: dict[str, int] = {}
+        # Up to two distinct values of the columns that may identify a line.
+        self._event_keys: set[tuple[str, ...]] = set()
         advice = f"For a column with the room's occupancy, pass --label-column; {_PASSAGE_ADVICE}"
         key_name = self._passages[0][0] if self._passages else options.label
         super().__init__(
@@ -120,8 +133,13 @@ class LabelTable(Table[LabelLine]):
         self._truncation_detector = TruncationDetector(is_file=True) if is_time_last else None
 
     def _take_count_columns(self, pool: ColumnPool) -> None:
-        options, cells = ("--in-column", "--out-column"), self.header.cells
-        indices = [pool.take_column(p[0], o) for p, o in zip(self._passages, options, strict=False)]
+        cells = self.header.cells
+        indices = [
+            pool.take_column(name, "--in-column" if index < self._entry_count else "--out-column")
+            for index, (name, _) in enumerate(self._passages)
+        ]
+        if len({*zip(indices, (value for _, value in self._passages), strict=True)}) < len(indices):
+            raise ValueError("--in-column and --out-column name the same passages twice")
         self._count_indices, self._direction_indices = indices, []
         if self._has_directions:
             self._direction_indices = indices
@@ -226,6 +244,10 @@ class LabelTable(Table[LabelLine]):
             parser.parse_time(*[cells[index] for index in indices])
             for parser, indices in zip(self._time_parsers, self._time_columns, strict=True)
         ]
+        clocks = [cells[indices[0]].strip() for indices in self._time_columns]
+        hours = [_HALF_DAY_HOUR.search(clock) for clock in clocks]
+        if any(hours) and any(map(_HALF_DAY.search, clocks)):
+            raise AmbiguousInputError("only one of its times has AM or PM; add it to the other")
         if self._truncation_detector:
             self._truncation_detector.check_record(record, self.header.delimiter)
         for index, may_be_key in self._other_columns:
@@ -245,16 +267,30 @@ class LabelTable(Table[LabelLine]):
             # An event leaves the other direction's cell empty.
             is_empty = (not cells[index].strip() for index in self._count_indices)
             counts = [0.0 if flag else count for flag, count in zip(is_empty, counts, strict=True)]
+        if self._passages:
+            # A negative number must not cancel that of another door.
+            counts = [count if count >= 0 else math.nan for count in counts]
+            counts = [sum(counts[: self._entry_count]), sum(counts[self._entry_count :])]
         # Overlapping exports repeat intervals, but a repeated hour may have equal lines too.
         is_interval = len(times) > 1 or self.time_marks in ("start", "end")
-        if self._passages and is_interval and any(counts) and not times[0].fold_seconds:
+        # Two people may pass in one second, but not with one event's identifier.
+        if len(self._event_keys) < 2:
+            self._event_keys.add(
+                tuple(cells[index] for index, is_key in self._other_columns if is_key)
+            )
+        is_unique = is_interval or len(self._event_keys) > 1
+        if self._passages and is_unique and any(counts) and not times[0].fold_seconds:
             line_number = self._line_numbers.setdefault(record.text, record.line_number)
             if line_number != record.line_number:
                 raise AmbiguousInputError(
                     f"it repeats line {line_number}. Delete it, or if it is another door's, add a "
                     "column that names the door"
                 )
-        return LabelLine(record.line_number, times, counts, error)
+        others = (cell for index, cell in enumerate(cells) if index not in self._value_indices)
+        hour = int(hours[0][1]) if hours[0] else None
+        return LabelLine(
+            record.line_number, times, counts, error, tuple(others) if self._passages else (), hour
+        )
 
     def _apply_filters(self, cells: list[str]) -> None:
         """A spreadsheet exports a merged cell's value in its first row only."""
@@ -264,6 +300,12 @@ class LabelTable(Table[LabelLine]):
                 raise ValueError(f"{name!r} is empty, but --where needs its value in each line")
         super()._apply_filters(cells)
 
+    def _is_other_door(self, name: str) -> bool:
+        """Whether `name` has a word of passages, or one of the columns that count them."""
+        words = {word for other, _ in self._passages for word in names.split_name(other)}
+        has_numbers = bool(self._passages) and not self._has_directions
+        return has_numbers and not (words | _PASSAGE_WORDS).isdisjoint(names.split_name(name))
+
     def _check_other_cell(self, name: str, text: str, may_be_key: bool) -> None:
         if not may_be_key and _TIME_VALUE.match(text):
             option = names.format_option
@@ -271,6 +313,10 @@ class LabelTable(Table[LabelLine]):
                 f"{format_cell(name, text)}, which is another time. If a label starts or ends "
                 f"then, pass {option('--time-column', name)} or {option('--end-column', name)}; "
                 f"otherwise pass {option('--ignore-column', name)}"
+            )
+        if _HALF_DAY.fullmatch(text):
+            raise AmbiguousInputError(
+                f"{format_cell(name, text)}; put it after the time, in that cell"
             )
         if not self._passages and text.casefold() in _PASSAGE_WORDS:
             raise AmbiguousInputError(
@@ -287,6 +333,12 @@ class LabelTable(Table[LabelLine]):
         try:
             self._sources.check_cell(name, text, may_be_key)
         except AmbiguousInputError as error:
+            if self._is_other_door(name):
+                raise AmbiguousInputError(
+                    f"{name[:40]!r} may count another door, and all doors of one room must count. "
+                    "Repeat --in-column and --out-column for each door, and exclude only other "
+                    "columns, with `--ignore-column`"
+                ) from None
             advice = "All doors of one room must count"
             if not self._passages:
                 advice = f"If it is a direction, the file has no occupancy; {_PASSAGE_ADVICE}"

@@ -8,8 +8,8 @@ from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.label_table import LabelOptions
 
 START = 1799402400
-PASSAGES = {"in_column": "in", "out_column": "out"}
-DIRECTIONS = {"in_column": "way=in", "out_column": "way=out"}
+PASSAGES = {"in_columns": ["in"], "out_columns": ["out"]}
+DIRECTIONS = {"in_columns": ["way=in"], "out_columns": ["way=out"]}
 
 
 def read_labels(text, columns=None, **options):
@@ -160,14 +160,14 @@ def test_entries_and_exits_are_summed(header, cells, options, step):
 
 def test_events_with_one_time_count_together():
     text = f"time,way\n{START},out\n{START},in\n{START},in\n{START + 9},out\n"
-    labels = read_labels(text, in_column="way=in", out_column="way=out")
+    labels = read_labels(text, in_columns=["way=in"], out_columns=["way=out"])
     assert list_labels(labels) == [(0, 9, 1), (9, 18, 0)]
 
 
 def test_interval_totals_label_only_the_times_whose_count_is_known():
     text, options = (
         format_lines("time,in,out", "3,0", "0,0", "0,2", "0,0"),
-        {"in_column": "in", "out_column": "out"},
+        {"in_columns": ["in"], "out_columns": ["out"]},
     )
     with pytest.raises(ValueError, match="--time-marks start or --time-marks end"):
         read_labels(text, **options)
@@ -180,7 +180,7 @@ def test_interval_totals_label_only_the_times_whose_count_is_known():
 @pytest.mark.parametrize("cells", ["0,3", "NA,0", "0,", "unavailable,0", "-1,0"])
 def test_wrong_balance_labels_nothing_until_the_daily_reset(cells, caplog):
     text = format_lines("time,in,out", "2,0", cells, "4,0", "1,0", "20,0", "0,5")
-    options = {"in_column": "in", "out_column": "out", "time_marks": "event"}
+    options = {"in_columns": ["in"], "out_columns": ["out"], "time_marks": "event"}
     assert list_labels(read_labels(text, **options)) == [(0, 300, 2)]
     assert "line 3: " in caplog.text
     labels = read_labels(text, daily_reset=time(11, 12), **options)
@@ -189,13 +189,71 @@ def test_wrong_balance_labels_nothing_until_the_daily_reset(cells, caplog):
 
 def test_running_totals_are_refused_until_they_are_declared():
     text = format_lines("time,in,out", *(f"{n + 1},{n // 2}" for n in range(8)))
-    options = {"in_column": "in", "out_column": "out", "time_marks": "event"}
+    options = {"in_columns": ["in"], "out_columns": ["out"], "time_marks": "event"}
     with pytest.raises(ValueError, match="pass --cumulative"):
         read_labels(text, **options)
     with pytest.raises(ValueError, match=r"differ by 1, .* --initial-count"):
         read_labels(text, is_cumulative=True, **options)
     labels = read_labels(text, is_cumulative=True, initial_count=1, **options)
     assert labels.labels == [1, 2, 2, 3, 3, 4, 4, 5]
+
+
+def test_rising_totals_of_intervals_can_be_declared():
+    text = format_lines("time,in,out", *(f"{n + 1},{n}" for n in range(8)))
+    with pytest.raises(ValueError, match="--no-cumulative"):
+        read_labels(text, time_marks="end", **PASSAGES)
+    labels = read_labels(text, time_marks="end", is_cumulative=False, **PASSAGES)
+    assert labels.labels == list(range(1, 9))
+
+
+@pytest.mark.parametrize(
+    "glitch",
+    [["0,0"], ["0,0", "0,0"], ["1005,0"], ["990,990"], ["65535,65535"], ["990,990", "991,990"]],
+)
+def test_a_glitch_of_running_totals_gives_no_wrong_label(glitch, caplog):
+    cells = ["1000,1000", "1005,1000", *glitch, "1006,1002", "1006,1006", "1006,1006", "1007,1006"]
+    options = PASSAGES | {"is_cumulative": True, "time_marks": "end"}
+    text = format_lines("time,in,out", *cells, step_seconds=3600)
+    labels = list_labels(read_labels(text, daily_reset=time(14 + len(glitch)), **options))
+    expected = {0: 0, 3600: 5} | {3600 * (4 + len(glitch)): 0, 3600 * (5 + len(glitch)): 1}
+    assert {end: label for _, end, label in labels} == expected
+    assert "line 4: its totals differ" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("evening", "morning", "expected"),
+    [
+        ("4,0", "10,4", None),
+        ("4,4", "11,5", 6),
+        ("4,0", "4,4", 0),
+        ("4,3", "10,3", 6),
+        ("4,0", "3,0", 3),
+    ],
+)
+def test_running_totals_with_a_gap_across_the_reset(evening, morning, expected, caplog):
+    lines = zip([0, 900, 86400, 87300], ["0,0", evening, morning, morning], strict=True)
+    text = "time,in,out\n" + "".join(f"{START + seconds},{cells}\n" for seconds, cells in lines)
+    options = PASSAGES | {"is_cumulative": True, "time_marks": "end", "daily_reset": time(3)}
+    labels = {end: label for _, end, label in list_labels(read_labels(text, **options))}
+    assert labels.get(87300) == expected
+    assert ("line 4: the counter or the day restarts" in caplog.text) == (expected is None)
+
+
+def test_exits_before_a_restart_in_a_gap_are_not_ignored():
+    lines = zip([0, 900, 86400, 87300], ["0,0", "4,0", "3,0", "3,0"], strict=True)
+    text = "time,in,out\n" + "".join(f"{START + seconds},{cells}\n" for seconds, cells in lines)
+    labels = read_labels(text, is_cumulative=True, time_marks="end", **PASSAGES)
+    assert [label for *_, label in list_labels(labels)] == [0, 4]
+
+
+def test_the_columns_of_all_doors_count():
+    text = format_lines("time,on_1,off_1,on_2,off_2", "4,0,0,0", "2,0,,1", "0,1,1,2")
+    with pytest.raises(ValueError, match="Repeat --in-column and --out-column"):
+        read_labels(text, time_marks="event", in_columns=["on_1"], out_columns=["off_1"])
+    options = {"time_marks": "event", "in_columns": ["on_1", "on_2"]}
+    assert read_labels(text, out_columns=["off_1", "off_2"], **options).labels == [4, 5, 3]
+    with pytest.raises(ValueError, match="same passages twice"):
+        read_labels(text, out_columns=["off_1", "OFF_1"], **options)
 
 
 def test_running_totals_of_two_doors_are_refused():
@@ -241,3 +299,35 @@ def test_merged_cells_cannot_select_a_room():
     text = format_lines("time,room,label", "A,1", ",2", "B,3")
     with pytest.raises(ValueError, match="line 3: 'room' is empty"):
         read_labels(text, {"filters": [("room", "A")]})
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (
+            "start,end,label\nD 11:00,D 11:50,6\nD 12:00,D 12:50,7\nD 1:00,D 1:50,9\n",
+            "line 4: .* afternoon",
+        ),
+        ("time,am/pm,label\nD 1:00,PM,18\nD 1:10,PM,15\n", "line 2: .* after the time"),
+        ("start,end,label\nD 1:00,D 1:50 PM,18\n", "line 2: only one of its times"),
+    ],
+)
+def test_hours_of_a_12_hour_clock_reach_no_rows_of_the_night(text, expected):
+    with pytest.raises(ValueError, match=expected):
+        read_labels(text.replace("D ", "2027-01-08 "))
+
+
+def test_overlapping_exports_count_nobody_twice():
+    events = [f"{index},{START + index},in\n" for index in range(5)]
+    with pytest.raises(ValueError, match="line 7: it repeats line 4"):
+        read_labels("id,time,way\n" + "".join(events + events[2:]), **DIRECTIONS)
+    text = f"time,in,out\n{START},3,0\n{START + 900},4,0\n{START + 900},6,1\n"
+    with pytest.raises(ValueError, match="line 4: an earlier line has the same interval"):
+        read_labels(text, time_marks="end", **PASSAGES)
+    assert read_labels(f"{text}{START},1,0\n", time_marks="end", **PASSAGES).labels == [4, 13]
+
+
+def test_a_restart_of_one_total_gives_no_wrong_label():
+    text = format_lines("time,in,out", "10,10", "13,10", "14,11", "15,1", "15,2")
+    labels = read_labels(text, is_cumulative=True, time_marks="end", **PASSAGES)
+    assert [label for *_, label in list_labels(labels)] == [0, 3, 3]
