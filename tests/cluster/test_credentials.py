@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import shutil
 import ssl
@@ -70,7 +71,10 @@ def test_operators_have_roles_and_their_changes_are_audited(local, option):
     ]
 
 
-def test_a_removal_names_the_tokens_that_the_admin_may_have(local, option, tmp_path):
+def test_a_removal_names_the_tokens_that_the_admin_may_have(start_cluster, tmp_path):
+    local = start_cluster(1)
+    option = ["--cluster", local.directory]
+
     def run_as(name, *arguments):
         return run_cli(*arguments, *option, env=os.environ | {TOKEN_VARIABLE: admin_tokens[name]})
 
@@ -89,7 +93,13 @@ def test_a_removal_names_the_tokens_that_the_admin_may_have(local, option, tmp_p
 
     # A backup gives an admin the site keys, from which every token so far is derived.
     run_as("di", "backup", tmp_path / "backup.zip")
-    assert set(site_ids) <= set(run_cli("operators", "remove", "di", *option).stdout.split())
+    join_token = run_as("di", "sites", "join-token", "create", "--uses", "1", "--json").stdout
+    output = run_cli("operators", "remove", "di", *option).stdout
+    assert set(site_ids) <= set(output.split())
+    assert f"join-token revoke {json.loads(join_token)['token_id']}" in output
+    # The backup also holds `admin.token`, which could fetch the new tokens.
+    assert "secrets rotate admin" in output
+    run_cli("secrets", "rotate", "admin", *option)
     new_tokens = run_cli_json("sites", "rotate", "--shown-to", "cy", *option)
     assert list(new_tokens) == site_ids[1:200]
     assert not set(new_tokens.values()) & set(tokens.values())

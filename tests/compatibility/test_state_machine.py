@@ -1,4 +1,4 @@
-"""During an upgrade, this state machine and that of release 0.3.1 apply the same entries."""
+"""During an upgrade, this state machine and that of 0.3.1 or 0.4.0 apply the same entries."""
 
 import collections
 import random
@@ -8,9 +8,12 @@ import sys
 import msgspec
 import pytest
 
-from protoblend.control.state import commands
+from protoblend.control.state import commands, registry
 from protoblend.control.state.receipts import UploadOutcome
 from protoblend.control.state.snapshots import decode_state, encode_state
+from protoblend.protocol.joins import JoinTokenSummary
+from protoblend.protocol.site_settings import SettingsChange, SiteGroup, SiteSettings
+from protoblend.protocol.spaces import SpaceDefinition
 from tests.support.released import create_released_environment
 from tests.unit.control.state.test_machine import create_close, create_state
 
@@ -68,8 +71,55 @@ def create_command(generator, state, space_keys):
     )
 
 
-@pytest.mark.parametrize("feature_level", [3, commands.FEATURE_LEVEL_0_3_1])
-def test_batches_have_the_outcomes_of_one_receipt_at_a_time(feature_level, monkeypatch):
+def create_level_5_command(generator, state, space_keys):
+    """Include each command that feature level 6 applies differently."""
+    if generator.random() < 0.5:
+        return create_command(generator, state, space_keys)
+    site_id, name = generator.choice(SITE_IDS), generator.choice("abc")
+    audit = commands.AuditRecord(0.0, "admin", "change", "")
+    fields = {"audit": audit, "change_id": str(generator.randrange(20))}
+    token = JoinTokenSummary(
+        token_id=name,
+        max_use_count=99,
+        expires_at=1.0,
+        created_by="admin",
+        prefix="",
+        settings=SiteSettings(),
+    )
+    operators = dict.fromkeys(["admin", name], commands.Operator("admin", 0.0, b"v", b"p"))
+    join = commands.JoinSite(
+        join_verifier=name.encode() * 16,
+        token=commands.TokenRecord(site_id, state.get_next_generation(site_id), b"v"),
+        audit=commands.AuditRecord(0.0, name, registry.JOIN_ACTION, site_id),
+    )
+    return generator.choice(
+        [
+            *[join] * 3,
+            commands.AddJoinToken(verifier=join.join_verifier, token=token, **fields),
+            commands.DeleteSites(site_ids=[site_id], **fields),
+            commands.ChangeSites(action="revoke", site_ids=[site_id], **fields),
+            commands.ConfigureSites(groups=[SiteGroup([site_id], SettingsChange(name))], **fields),
+            commands.DefineSpace(
+                site_id=site_id, definition=SpaceDefinition(name, "columns", site_id)
+            ),
+            commands.ReplaceSpace(space=name, site_id=site_id, **fields),
+            commands.RecordKeyDisclosure(operator_names=[name], **fields),
+            commands.ChangeOperators(
+                previous_revision=state.operators_revision, operators=operators, site_key_count=0
+            ),
+        ]
+    )
+
+
+@pytest.mark.parametrize(("feature_level", "version"), [(3, "0.3.1"), (4, "0.3.1"), (5, "0.4.0")])
+def test_batches_have_the_outcomes_of_one_receipt_at_a_time(feature_level, version, monkeypatch):
+    program, create_next_command = RELEASED_PROGRAM, create_command
+    if version == "0.4.0":
+        monkeypatch.setattr(registry, "MAX_AUDIT_ENTRY_COUNT", 10)
+        program = "from protoblend.control.state import registry\n"
+        program += "registry.MAX_AUDIT_ENTRY_COUNT = 10"
+        program += RELEASED_PROGRAM.replace("commit_log", "control.state")
+        create_next_command = create_level_5_command
     for name, value in SMALL_LIMITS.items():
         monkeypatch.setattr(f"protoblend.control.state.receipts.{name}", value)
     logs, results, outcome_counts = [], [], collections.Counter()
@@ -79,7 +129,7 @@ def test_batches_have_the_outcomes_of_one_receipt_at_a_time(feature_level, monke
         state.feature_level, state.has_all_token_hashes = feature_level, False
         checkpoint, log, outcomes = encode_state(state), [], []
         for _ in range(COMMAND_COUNT):
-            log.append(create_command(generator, state, list("vwxyz"[: 2 + seed % 4])))
+            log.append(create_next_command(generator, state, list("vwxyz"[: 2 + seed % 4])))
             outcomes.append(state.apply(log[-1]))
         replayed = decode_state(checkpoint)
         assert (replayed.apply_all(log), replayed) == (outcomes, state), seed
@@ -91,9 +141,9 @@ def test_batches_have_the_outcomes_of_one_receipt_at_a_time(feature_level, monke
     assert outcome_counts.keys() == set(UploadOutcome)
 
     output = subprocess.check_output(
-        [sys.executable, "-c", RELEASED_PROGRAM],
+        [sys.executable, "-c", program],
         input=msgspec.msgpack.encode(logs),
-        env=create_released_environment("0.3.1"),
+        env=create_released_environment(version),
     )
     for seed, (outcomes, checkpoint) in enumerate(msgspec.msgpack.decode(output)):
         assert (outcomes, decode_state(checkpoint)) == results[seed], seed

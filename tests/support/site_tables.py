@@ -59,8 +59,7 @@ class MemoryCluster:
         self.state.sites.update(dict.fromkeys(site_ids, SiteRecord(1)))
         self.state.admin_request_ids.append(commands.create_request_id())
 
-    def run_round(self, uploads, duration_seconds=600.0):
-        """Commit `uploads`, close the round and return its number."""
+    def commit_uploads(self, uploads, sequence=0):
         state, number, fields = self.state, self.state.round, {}
         for key, upload in {id(upload): upload for upload in uploads.values()}.items():
             payload = encode_canonical(upload)
@@ -68,12 +67,17 @@ class MemoryCluster:
             fields[key] = {"digest": digest, "sketch": compute_sketch(upload), "space_key": "a/4"}
         receipts = [
             commands.NewReceipt(
-                site_id=site_id, sequence=0, token_generation=1, **fields[id(upload)]
+                site_id=site_id, sequence=sequence, token_generation=1, **fields[id(upload)]
             )
             for site_id, upload in uploads.items()
         ]
         epoch = state.membership.epoch
         state.apply(commands.CommitReceipts(epoch=epoch, round=number, new=receipts, unchanged=[]))
+
+    def run_round(self, uploads, duration_seconds=600.0):
+        """Commit `uploads`, close the round and return its number."""
+        self.commit_uploads(uploads)
+        state, number = self.state, self.state.round
         self.time += duration_seconds
         state.apply(commands.CloseRound(round=number, closed_at=self.time, is_scheduled=True))
         return number

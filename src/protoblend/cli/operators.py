@@ -51,7 +51,7 @@ def list_operators(cluster: ClusterOption, as_json: JsonOption = False) -> None:
 def remove_operator(
     name: NameArgument, cluster: ClusterOption, as_json: JsonOption = False
 ) -> None:
-    """Remove an operator, and name the sites and operators whose tokens it may still have."""
+    """Remove an operator, and name the operator, join and site tokens that it may still have."""
     from protoblend.admin.provisioning import rotation
 
     removal = call_cluster(cluster, lambda client: rotation.remove_operator(client, name))
@@ -65,6 +65,9 @@ def remove_operator(
         print_line(
             f"{name} may still have the token of operator {other}: run `protoblend {command}`."
         )
+    for token_id in removal.join_token_ids:
+        command = f"sites join-token revoke {token_id}"
+        print_line(f"{name} may still have join token {token_id}: run `protoblend {command}`.")
     if removal.site_ids:
         print_line(
             f"{name} may still have the tokens of {format_count(len(removal.site_ids), 'site')}:"

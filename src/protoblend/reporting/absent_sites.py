@@ -22,6 +22,8 @@ class AbsentSites(msgspec.Struct, kw_only=True):
     profiles: list[Profile] = []
     # A `SCORES` for each site. Empty in a file of release 0.3.1.
     scores: bytes = b""
+    # The round of the table that they are from. 0 in a file of release 0.4.0 or earlier.
+    round: int = 0
 
     def select_summaries(self, sites: Enrollment, rows: Rows) -> Summaries:
         """Return the summaries of those `rows` of `sites` that have no later upload."""
@@ -33,21 +35,22 @@ class AbsentSites(msgspec.Struct, kw_only=True):
         row_bytes = rows[is_latest].astype("<i8").tobytes()
         return Summaries(row_bytes, records.tobytes(), self.profiles, scores.tobytes())
 
-    def remove_sites(self, is_deleted: Mask, first_round: int) -> "AbsentSites | None":
-        """Also remove uploads before `first_round`. Return None if no site is removed."""
+    def remove_sites(self, latest_rounds: list[int]) -> "AbsentSites | None":
+        """Remove the sites that have another latest round. Return None if no site is removed."""
         rounds = np.frombuffer(self.rounds, "<i8")
-        if (is_kept := ~is_deleted & (rounds >= first_round)).all():
+        if (is_kept := rounds == latest_rounds).all():
             return None
         site_ids, records = np.array(self.site_ids, np.bytes_), np.frombuffer(self.records, SUMMARY)
         scores = decode_scores(self.scores, len(site_ids))
-        return _select_sites(is_kept, site_ids, rounds, records, scores, self.profiles)
+        return _select_sites(is_kept, site_ids, rounds, records, scores, self.profiles, self.round)
 
 
-def collect_absent_sites(table: SiteTable) -> AbsentSites:
-    is_selected = table.is_recent & ~table.is_participating & ~table.select_expired_sites()
+def collect_absent_sites(table: SiteTable, min_age_rounds: int = 0) -> AbsentSites:
+    is_selected = ~table.is_participating & table.select_sites(lambda profile: profile.space != "")
+    is_selected &= table.sites.latest_rounds <= table.round - min_age_rounds
     site_ids, rounds = table.sites.site_ids, table.sites.latest_rounds
     return _select_sites(
-        is_selected, site_ids, rounds, table.summaries, table.scores, table.profiles
+        is_selected, site_ids, rounds, table.summaries, table.scores, table.profiles, table.round
     )
 
 
@@ -58,6 +61,7 @@ def _select_sites(
     records: NDArray[np.void],
     scores: NDArray[np.void],
     profiles: list[Profile],
+    round_number: int,
 ) -> AbsentSites:
     """Keep only the profiles of the selected sites, because a profile holds a site's tags."""
     records = records[is_selected]
@@ -68,4 +72,5 @@ def _select_sites(
         records=records.tobytes(),
         profiles=[profiles[code] for code in codes.tolist()],
         scores=scores[is_selected].tobytes(),
+        round=round_number,
     )

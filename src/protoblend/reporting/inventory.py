@@ -11,7 +11,7 @@ import numpy as np
 from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.admin import SiteDeletion, SiteFilter, SiteSummary
 from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, ROUNDS_PER_DELTA_BASE
-from protoblend.reporting.site_tags import is_same_tag
+from protoblend.reporting.site_tags import match_cohort
 
 # The sites to handle between two iterations of the event loop: about 3 ms of work.
 _SITES_PER_STEP = 2000
@@ -52,8 +52,12 @@ async def list_room_types(state: ClusterState) -> list[str]:
     """Return those of the sites' settings, and those of the cohorts in the newest report."""
     rows = state.sites.rows
     indexes = np.flatnonzero(np.bincount(rows["cohort_index"][rows["is_enrolled"]])).tolist()
-    names = {key[0] for period in state.outcomes.rounds[-1:] for key, _ in period.cohorts if key}
+    names = list_reported_room_types(state)
     return sorted(names.union(state.cohorts[index].room_type for index in indexes) - {""})
+
+
+def list_reported_room_types(state: ClusterState) -> set[str]:
+    return {key[0] for period in state.outcomes.rounds[-1:] for key, _ in period.cohorts if key}
 
 
 def create_predicate(
@@ -62,8 +66,7 @@ def create_predicate(
     @functools.cache
     def is_cohort_match(index: int) -> bool:
         cohort = state.cohorts[index]
-        pairs = (expected.room_type, cohort.room_type), (expected.hardware, cohort.hardware)
-        return all(text is None or is_same_tag(text, tag) for text, tag in pairs)
+        return match_cohort(expected.room_type, expected.hardware, cohort)
 
     def is_match(site_id: str) -> bool:
         site = state.sites.get(site_id)

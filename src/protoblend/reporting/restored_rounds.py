@@ -51,6 +51,7 @@ class RestoredRounds:
     def _fill_rounds(self, sites: Enrollment) -> Enrollment:
         # Row -1 selects the padding.
         rounds = np.pad(self._rounds, (0, 1))[match_rows(self._site_ids, sites.site_ids)]
+        rounds *= sites.has_first_token
         return sites._replace(latest_rounds=np.maximum(sites.latest_rounds, rounds))
 
 

@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 
 from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.site_health import HealthFilter, HealthPage, SiteHealth
-from protoblend.protocol.site_settings import SiteSettings
+from protoblend.protocol.site_settings import Cohort, SiteSettings
 from protoblend.reporting import inventory
 from protoblend.reporting.site_table import Mask, SiteTable
-from protoblend.reporting.site_tags import is_same_tag
+from protoblend.reporting.site_tags import match_cohort
 from protoblend.rounds.index import Rows
 
 # The sites to handle between two iterations of the event loop: about 3 ms of work.
@@ -66,19 +66,16 @@ def _select_rows(
 
 def _exceeds_tags(settings: SiteSettings, room_type: str, hardware: str) -> bool:
     """Return whether a client that reports no settings lacks some, to judge by its tags."""
-    pairs = (settings.room_type, room_type), (settings.hardware, hardware)
-    has_other_tag = any(value and not is_same_tag(value, tag) for value, tag in pairs)
+    cohort = Cohort(room_type, hardware)
+    has_other_tag = not match_cohort(settings.room_type or None, settings.hardware or None, cohort)
     return has_other_tag or bool(settings.mode or settings.capacity or settings.other_tags)
 
 
 def _has_cohort(
     expected: HealthFilter, settings: SiteSettings, room_type: str, hardware: str
 ) -> bool:
-    pairs = (
-        (expected.room_type, settings.room_type or room_type),
-        (expected.hardware, settings.hardware or hardware),
-    )
-    return all(text is None or is_same_tag(text, tag) for text, tag in pairs)
+    cohort = Cohort(settings.room_type or room_type, settings.hardware or hardware)
+    return match_cohort(expected.room_type, expected.hardware, cohort)
 
 
 def _describe_sites(

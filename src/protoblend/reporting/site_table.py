@@ -4,7 +4,8 @@ A table is never changed once it is built, so a thread may read it.
 """
 
 import asyncio
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections import Counter
+from collections.abc import Callable, Container, Hashable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,7 @@ from protoblend.protocol.admin import Cohort
 from protoblend.protocol.reports import UnreliableSite
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 from protoblend.reporting.site_scores import create_unknown_scores
-from protoblend.reporting.site_tags import get_cohort
+from protoblend.reporting.site_tags import choose_spellings, get_cohort
 from protoblend.reporting.summaries import SUMMARY, Profile, Summaries, decode_scores
 from protoblend.rounds.index import Rows
 
@@ -31,6 +32,8 @@ class Enrollment(NamedTuple):
     is_excluded: Mask
     # 0 if the site has taken part in no round.
     latest_rounds: NDArray[np.int64]
+    # Whether the site has its first token, so that no deleted site has had its identifier.
+    has_first_token: Mask | bool = True
 
 
 class SiteTable(NamedTuple):
@@ -87,14 +90,15 @@ async def read_enrollment(state: ClusterState) -> Enrollment:
     rows, interner = state.sites.rows, state.sites.names.sites
     is_excluded = np.zeros(len(rows), bool)
     is_excluded[state.sites.find_sites(state.excluded_sites)] = True
-    latest_rounds = np.maximum(state.latest_rounds.rows["round"], 0)
+    latest_rounds = np.abs(state.latest_rounds.rows["round"])
     columns = rows["cohort_index"].copy(), ~rows["revoked"], is_excluded, latest_rounds
-    sites = np.flatnonzero(rows["is_enrolled"])
+    sites, has_first_token = np.flatnonzero(rows["is_enrolled"]), rows["token_generation"] == 1
 
     def sort_columns() -> Enrollment:
         site_ids = interner.encode_values(sites)
         order = np.argsort(site_ids, kind="stable")
-        return Enrollment(site_ids.take(order), *(column.take(sites[order]) for column in columns))
+        values = (column.take(sites[order]) for column in (*columns, has_first_token))
+        return Enrollment(site_ids.take(order), *values)
 
     return await asyncio.to_thread(sort_columns)
 
@@ -145,16 +149,22 @@ class TableBuilder:
         is_participating: Mask,
         enrolled_cohorts: Sequence[Cohort],
         unreliable_sites: Sequence[UnreliableSite] = (),
+        reported_room_types: Container[str] = (),
     ) -> SiteTable:
         profiles = self._drop_unused_profiles()
         # Each distinct pair of a profile and an enrolled cohort is resolved once.
         shape = len(profiles), len(enrolled_cohorts)
         keys = np.ravel_multi_index((self._summaries["profile"], self._sites.cohort_indices), shape)
-        unique_keys = np.unique(keys, return_counts=True)[0]
+        unique_keys, key_counts = np.unique(keys, return_counts=True)
         resolved = [
             _resolve_cohort(profiles[key // shape[1]], enrolled_cohorts[key % shape[1]])
             for key in unique_keys.tolist()
         ]
+        site_counts = Counter[str]()
+        for (room_type, _), count in zip(resolved, key_counts.tolist(), strict=True):
+            site_counts[room_type] += count
+        spellings = choose_spellings(site_counts, reported_room_types)
+        resolved = [(spellings[room_type], hardware) for room_type, hardware in resolved]
         codes = {cohort: code for code, cohort in enumerate(sorted(set(resolved)))}
         key_codes = np.array([codes[cohort] for cohort in resolved], np.int32)
         table = SiteTable(

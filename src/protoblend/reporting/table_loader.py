@@ -20,6 +20,7 @@ from protoblend.protocol.sketches import STRATUM, compute_sketch
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 from protoblend.reporting.absent_sites import AbsentSites, collect_absent_sites
 from protoblend.reporting.cache_file import CacheFile
+from protoblend.reporting.inventory import list_reported_room_types
 from protoblend.reporting.live_nodes import LiveNodes
 from protoblend.reporting.restored_rounds import RestoredRounds
 from protoblend.reporting.site_table import (
@@ -88,8 +89,6 @@ class TableLoader:
         self._table: SiteTable | None = None
         self._sources = _Sources(np.empty(0, np.int64), np.empty(0, np.uint64))
         self._registry_version: object = None
-        # The newest closed round at the last `summarize_expiring_uploads` that loaded a table.
-        self._summarized_round: int | None = None
 
     async def load_table(self, round_number: int) -> SiteTable:
         """`round_number` is a closed round, or 0 before the first. Raises `ProblemError`."""
@@ -99,19 +98,23 @@ class TableLoader:
             is_current = version == self._registry_version
             if table and is_current and table.round == round_number:
                 return table
-            if table and is_current and table.round == round_number - 1:
+            index = await self._results.load_index(round_number)
+            if (
+                table
+                and is_current
+                and table.round == round_number - 1
+                and not await asyncio.to_thread(_has_first_upload, table.sites, index)
+            ):
                 sites = table.sites
             else:
                 sites = await self._load_enrollment()
-            index = await self._results.load_index(round_number)
             changes = await asyncio.to_thread(self._find_changes, round_number, sites, index)
             parts = await self._summarizer.collect_summaries(
                 round_number, index, changes.is_changed
             )
             first_recent_round = find_first_recent_round(self._copy.state, round_number)
-            absent_parts = await self._summarize_absent_sites(
-                sites, changes.outdated_rows, first_recent_round
-            )
+            absent_parts = await self._summarize_absent_sites(sites, changes.outdated_rows)
+            room_types = list_reported_room_types(self._copy.state)
             unreliable_sites = self._copy.state.outcomes.get_shortlists().unreliable_sites
 
             def build_table() -> SiteTable:
@@ -124,13 +127,18 @@ class TableLoader:
                     changes.is_participating,
                     self._copy.state.cohorts,
                     unreliable_sites,
+                    room_types,
                 )
 
             self._table = await asyncio.to_thread(build_table)
             self._sources, self._registry_version = changes.sources, version
-            if _has_short_retention(state):
-                self._file_content = await asyncio.to_thread(collect_absent_sites, self._table)
-                self._file.start_write(self._file_content)
+            # A younger upload is still there at the next `summarize_expiring_uploads`.
+            min_age_rounds = state.settings.upload_retention_rounds // 4
+            self._file_content = await asyncio.to_thread(
+                collect_absent_sites, self._table, min_age_rounds
+            )
+            self._file.start_write(self._file_content)
+            if version != self._copy.state.registry_version:
                 # A site may have been deleted since the table's enrollment was read.
                 self._pruned_version = None
             return self._table
@@ -139,33 +147,27 @@ class TableLoader:
         """Load a table twice in each retention period, so that no upload expires unsummarized."""
         state = self._copy.state
         newest_round = state.newest_closed_round or 0
-        if self._summarized_round is None:
-            self._summarized_round = newest_round
         interval_rounds = state.settings.upload_retention_rounds // 2
-        if newest_round >= self._summarized_round + interval_rounds and _has_short_retention(state):
+        if newest_round >= self._file_content.round + interval_rounds:
             await self.load_table(newest_round)
-            self._summarized_round = newest_round
 
     async def get_absent_sites(self, _: None = None) -> AbsentSites:
         """Takes no lock, because two nodes that load a table may call each other."""
         return self._file_content
 
     async def prune_file(self) -> None:
-        """Remove deleted sites, and uploads from before the last day, from the file.
+        """Remove deleted sites from the file, also if another site now has their identifier.
 
-        `load_table` does not suffice, because a node may never write the file again.
+        `load_table` does not suffice, because a node may not call it for days.
         """
         async with self._lock:
             state, content = self._copy.state, None
-            version = state.registry_version, state.round
+            version = state.admin_request_ids[-1:]
             if self._file_content.site_ids and version != self._pruned_version:
-                is_deleted: list[bool] = []
+                get_round, rounds = state.latest_rounds.get_including_restored, list[int]()
                 async for batch in iterate_batches(self._file_content.site_ids, _SITES_PER_BATCH):
-                    is_deleted += (site_id.decode() not in state.sites for site_id in batch)
-                first_round = find_first_recent_round(state, state.newest_closed_round or 0)
-                content = await asyncio.to_thread(
-                    self._file_content.remove_sites, np.array(is_deleted), first_round
-                )
+                    rounds += (get_round(site_id.decode()) for site_id in batch)
+                content = await asyncio.to_thread(self._file_content.remove_sites, rounds)
                 self._pruned_version = version
             if content is None and not self._file.has_failed_write:
                 return
@@ -192,7 +194,8 @@ class TableLoader:
         sources = _Sources(*(np.pad(column, (0, 1))[previous_rows] for column in self._sources))
 
         table_rows = match_rows(sites.site_ids, index.site_ids)
-        is_enrolled = table_rows >= 0
+        # Row -1 selects the padding. A site without a round has the identifier of a deleted one.
+        is_enrolled = np.pad(sites.latest_rounds, (0, 1))[table_rows] > 0
         rows = table_rows[is_enrolled]
         fingerprints = index.digests.view(np.uint64)[:: index.digests.itemsize // 8][is_enrolled]
         is_changed = is_enrolled.copy()
@@ -208,9 +211,7 @@ class TableLoader:
         builder = TableBuilder(sites._replace(latest_rounds=latest_rounds), previous, previous_rows)
         return _Changes(builder, sources, is_participating, table_rows, is_changed, outdated_rows)
 
-    async def _summarize_absent_sites(
-        self, sites: Enrollment, rows: Rows, first_recent_round: int
-    ) -> list[Summaries]:
+    async def _summarize_absent_sites(self, sites: Enrollment, rows: Rows) -> list[Summaries]:
         state, parts, is_missing = self._copy.state, [], np.ones(len(sites.site_ids), bool)
         async for uploads in self._iterate_latest_uploads(sites, rows):
             upload_rows = match_rows(sites.site_ids, np.array(list(uploads), np.bytes_))
@@ -222,8 +223,7 @@ class TableLoader:
             is_missing[np.frombuffer(saved.rows, "<i8")] = False
 
         add_summaries(self._saved_sites)
-        lacks_recent_site = sites.latest_rounds[rows[is_missing[rows]]] >= first_recent_round
-        if lacks_recent_site.any() and state.feature_level >= FEATURE_LEVEL_0_4_0:
+        if is_missing[rows].any() and state.feature_level >= FEATURE_LEVEL_0_4_0:
             responses = await self._live_nodes.call_all(
                 "read-absent-sites", None, AbsentSites, _NODE_TIMEOUT_SECONDS
             )
@@ -278,10 +278,9 @@ def find_first_recent_round(state: ClusterState, round_number: int) -> int:
     )
 
 
-def _has_short_retention(state: ClusterState) -> bool:
-    """Return whether uploads expire while the report still counts their sites."""
-    round_seconds = state.open_round.record.duration_seconds
-    return state.settings.upload_retention_rounds * round_seconds <= DAY_SECONDS
+def _has_first_upload(sites: Enrollment, index: ReceiptIndex) -> bool:
+    """Only a newer enrollment tells whether such an upload is that of a deleted site."""
+    return bool((match_rows(index.site_ids, sites.site_ids[sites.latest_rounds == 0]) >= 0).any())
 
 
 def _select_pooled_rounds(state: ClusterState, rounds: NDArray[np.int64]) -> Mask:

@@ -76,7 +76,9 @@ class ClusterRoutes:
             _require_algorithm_version(await self._upgrader.get_versions(), version)
             prefix = PIN_REQUEST_PREFIX
 
-        def prepare_change(state: ClusterState) -> tuple[ChangeSettings, RoundSettings]:
+        def prepare_change(state: ClusterState) -> tuple[ChangeSettings | None, RoundSettings]:
+            if request[context.CHANGE].is_applied(state):
+                return None, state.settings
             settings, fields = _validate_changes(state.settings, changes), dict(changes)
             if "parameters" in changes or settings.parameters != state.settings.parameters:
                 # They may lack parameters that `_validate_changes` has dropped.

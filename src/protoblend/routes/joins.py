@@ -1,12 +1,12 @@
 """The routes that manage join tokens, and the one through which a device joins."""
 
 import hmac
-import time
 
 from aiohttp import hdrs, web
 
 from protoblend.control.archive.checkpointer import Checkpointer
 from protoblend.control.consensus.follower import LogFollower
+from protoblend.control.membership.heartbeats import FailureDetector
 from protoblend.control.state import commands, joins
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.registry import CONCURRENT_CHANGE, JOIN_ACTION
@@ -28,11 +28,18 @@ from protoblend.serving.http.operations import Operation
 
 
 class JoinRoutes:
-    def __init__(self, follower: LogFollower, issuer: Issuer, checkpointer: Checkpointer) -> None:
+    def __init__(
+        self,
+        follower: LogFollower,
+        issuer: Issuer,
+        checkpointer: Checkpointer,
+        heartbeats: FailureDetector,
+    ) -> None:
         self._follower = follower
         self._issuer = issuer
         self._committer = issuer.committer
         self._checkpointer = checkpointer
+        self._get_cluster_time = heartbeats.get_cluster_time
         self._rate_limiter = RateLimiter("join token")
 
     @Operation(
@@ -67,11 +74,17 @@ class JoinRoutes:
             raise ProblemError(ErrorCode.UNAUTHORIZED, joins.INVALID_JOIN_TOKEN.reason)
         self._rate_limiter.admit_request(token_id := get_join_token_id(join_verifier))
         # A device joins again if a restore has lost its site, but not if an admin has removed it.
-        if message.generation and joins.is_token_withdrawn(
-            state, compute_verifier(create_token(message.generation))
-        ):
+        # One whose reply was lost does not know the generation of its token.
+        generations = {message.generation or 1, *state.list_withdrawn_generations(site_id)}
+        verifiers = (compute_verifier(create_token(item)) for item in generations)
+        if any(joins.is_token_withdrawn(state, verifier) for verifier in verifiers):
             raise ProblemError(
                 ErrorCode.CHANGE_REFUSED, f"site {site_id!r} was revoked, rotated or deleted"
+            )
+        now, expires_at = self._get_cluster_time(), state.join_tokens[join_verifier].expires_at
+        if now < expires_at <= self._get_cluster_time(is_upper_bound=True):
+            raise UnavailableError(
+                f"this node knows too few clocks to tell whether join token {token_id} has expired"
             )
         generation = state.get_next_generation(site_id)
         command = commands.JoinSite(
@@ -79,7 +92,7 @@ class JoinRoutes:
             token=commands.TokenRecord(
                 site_id, generation, compute_verifier(create_token(generation))
             ),
-            audit=commands.AuditRecord(time.time(), f"join-token/{token_id}", JOIN_ACTION, site_id),
+            audit=commands.AuditRecord(now, f"join-token/{token_id}", JOIN_ACTION, site_id),
         )
         outcome = joins.refuse_join(state, command) or await self._follower.submit(command)
         # Another attempt of the same device may have been committed first.
@@ -114,7 +127,7 @@ class JoinRoutes:
         token = JoinTokenSummary(
             token_id=get_join_token_id(verifier),
             max_use_count=message.max_use_count,
-            expires_at=time.time() + message.lifetime_seconds,
+            expires_at=self._get_cluster_time() + message.lifetime_seconds,
             created_by=request[context.OPERATOR].name,
             prefix=message.prefix,
             settings=message.settings.apply(SiteSettings()),

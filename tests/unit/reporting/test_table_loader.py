@@ -9,13 +9,16 @@ import pytest
 
 from protoblend.control.state import commands
 from protoblend.control.state.initial_state import create_initial_state
+from protoblend.protocol.site_health import HealthFilter
 from protoblend.reporting import cache_file
 from protoblend.reporting.absent_sites import AbsentSites
 from protoblend.reporting.cache_file import CacheFile
 from protoblend.reporting.reliability import describe_unreliable_site, rank_unreliable_sites
 from protoblend.reporting.report.recorder import summarize_round
+from protoblend.reporting.site_health import read_health_page
 from protoblend.rounds.shards import get_shard_map
 from tests.support.site_tables import MemoryCluster, create_site_upload
+from tests.unit.control.state.test_machine import create_enrollment
 
 BUSES = {f"bus-{index}": create_site_upload("bus", gain=index / 100) for index in range(30)}
 HOTELS = {"hotel-0": create_site_upload("hotel")}
@@ -228,15 +231,75 @@ async def test_a_deleted_site_leaves_the_file_although_no_table_is_loaded(tmp_pa
     assert dict(list_unreliable_sites(table)).keys() == expected_ids
 
 
-async def test_the_file_is_emptied_a_day_after_retention_is_raised(tmp_path):
+async def test_the_file_is_emptied_after_retention_is_raised(tmp_path):
     cluster, node, file = await save_absent_sites(tmp_path)
     state = cluster.state
     state.settings = msgspec.structs.replace(state.settings, upload_retention_rounds=576)
-    for expected_count in (len(BUSES | HOTELS), 0):
-        await cluster.record_round(node, {}, duration_seconds=13 * 3600)
-        await node.tables.prune_file()
-        assert len(file.read_content().site_ids) == expected_count
-    assert file.read_content() == AbsentSites()
+    await cluster.record_round(node, {})
+    assert file.read_content() == AbsentSites(round=3)
+
+
+async def test_a_site_leaves_the_file_although_another_has_its_identifier(tmp_path):
+    cluster, node, file = await save_absent_sites(tmp_path)
+    cluster.state.apply(commands.DeleteSites(site_ids=["bus-0"]))
+    cluster.enroll_sites(["bus-0"])
+    await node.tables.prune_file()
+    assert b"bus-0" not in file.read_content().site_ids
+
+
+@pytest.mark.parametrize("last_round", [1, 4, 9])
+@pytest.mark.parametrize("has_file", [False, True])
+async def test_restarts_lose_no_site_that_is_absent_for_longer_than_days_of_retention(
+    tmp_path, last_round, has_file
+):
+    """The node is restarted in each round, and never records one."""
+    cluster, reference = start_cluster(upload_retention_rounds=12)
+    for number in range(1, 30):
+        uploads = BUSES | HOTELS if number <= last_round else HOTELS
+        expected = await cluster.record_round(reference, uploads, duration_seconds=8 * 3600)
+        node = cluster.start_node(file=BlockingFile(tmp_path / "file", AbsentSites))
+        await node.tables.summarize_expiring_uploads()
+    node = node if has_file else cluster.start_node(other_nodes=[node])
+    table = await node.tables.load_table(expected.round)
+    assert table.summaries["gain"][table.find_rows(BUSES)].tolist() == [i / 100 for i in range(30)]
+    assert table.scores.tobytes() == expected.scores.tobytes()
+
+
+@pytest.mark.parametrize("event", ["close", "deletion", "restore"])
+async def test_a_site_inherits_no_upload_of_a_deleted_one_with_its_identifier(event):
+    """`event` is the first one after the deleted site's upload."""
+    cluster, node = start_cluster()
+    state = cluster.state
+    await cluster.record_round(node, BUSES)
+    if event == "deletion":
+        cluster.commit_uploads(BUSES)
+    elif event == "restore":
+        create_initial_state(state.settings, state.membership, cluster.time, state)
+    state.apply(commands.DeleteSites(site_ids=["bus-0"]))
+    assert state.apply(create_enrollment("bus-0", state.get_next_generation("bus-0"))) is None
+    tables = [await node.tables.load_table(1), await cluster.record_round(node, {})]
+    for table in (*tables, await cluster.start_node().tables.load_table(tables[1].round)):
+        assert list_room_types(table, ["bus-0", "bus-1"]) == ["", "bus"]
+        (row,) = table.find_rows(["bus-0"])
+        assert (table.sites.latest_rounds[row], table.is_participating[row]) == (0, False)
+
+
+async def test_an_absent_site_has_the_upload_with_its_highest_sequence():
+    cluster, node = start_cluster()
+    cluster.commit_uploads({"new": create_site_upload("bus")}, sequence=2)
+    cluster.run_round({"new": create_site_upload("delayed")})
+    assert list_room_types(await cluster.record_round(node, {}), ["new"]) == ["bus"]
+
+
+async def test_spellings_of_a_room_type_are_one_cohort_that_keeps_its_name():
+    cluster, node = start_cluster()
+    for names in (["hotel_room", "hotel_room", "Hotel Room"], ["hotel_room", *2 * ["hotel-room"]]):
+        uploads = {f"bus-{index}": create_site_upload(name) for index, name in enumerate(names)}
+        table = await cluster.record_round(node, uploads | HOTELS)
+        assert list_room_types(table, [*uploads, *HOTELS]) == [*3 * ["hotel_room"], "hotel"]
+        selector = HealthFilter(room_type="HOTEL ROOM")
+        page = await read_health_page(cluster.state, table, selector, "", 10)
+        assert [site.site_id for site in page.sites] == list(uploads)
 
 
 async def test_a_deleted_site_leaves_the_file_once_a_full_disk_has_space(tmp_path, monkeypatch):

@@ -22,6 +22,7 @@ from protoblend.routes.admin_access import AccessRoutes
 from protoblend.routes.admin_cluster import ClusterRoutes
 from protoblend.routes.admin_rounds import RoundRoutes
 from protoblend.routes.admin_sites import InventoryRoutes
+from protoblend.routes.joins import JoinRoutes
 from protoblend.routes.router import Router
 from protoblend.serving.access.authentication import Authenticator
 from protoblend.serving.access.issuer import Issuer
@@ -59,6 +60,7 @@ class AdminApi:
 
     def __init__(self, follower, directory):
         self.follower, self.unready_names = follower, ""
+        self.time_bounds = 0.0, 0.0
         secrets = SimpleNamespace(
             admin_verifier=tokens.compute_verifier(ADMIN_TOKEN.encode()),
             site_key=None,
@@ -73,7 +75,7 @@ class AdminApi:
         )
         upgrader = SimpleNamespace(get_versions=lambda: asyncio.sleep(0, versions))
         heartbeats = SimpleNamespace(
-            get_cluster_time=lambda **_: 0.0,
+            get_cluster_time=lambda is_upper_bound=False: self.time_bounds[is_upper_bound],
             get_majority_size=lambda: 1,
             list_round_countdowns=lambda _: [None],
         )
@@ -83,6 +85,7 @@ class AdminApi:
             AccessRoutes(None, None, None, follower, issuer, checkpointer),
             InventoryRoutes(follower, issuer, checkpointer, None),
             RoundRoutes(follower, clock, None, None, None, issuer.committer),
+            JoinRoutes(follower, issuer, checkpointer, heartbeats),
         )
         self._handlers = {f"{route.method} {route.path}": route.handler for route in routes}
 

@@ -38,6 +38,7 @@ FIELDS_BY_RULE = {
     Rule.MERGED: (
         *("sites", "operators", "join_tokens", "key_record"),
         *("withdrawn_token_hashes", "has_all_token_hashes", "applied_entry_digests"),
+        *("change_hashes", "withdrawn_joins"),
     ),
     Rule.LOST: (
         # "Later changes of settings".

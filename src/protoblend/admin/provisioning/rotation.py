@@ -6,6 +6,7 @@ import secrets
 import msgspec
 
 from protoblend.admin.client.api import AdminClient
+from protoblend.admin.client.fleet import FleetClient
 from protoblend.admin.provisioning.bundles import delete_bundle_secrets
 from protoblend.config.cluster import DEFAULT_FILES, Cluster, read_token
 from protoblend.protocol.admin import SiteFilter
@@ -16,11 +17,12 @@ from protoblend.runtime.ownership import write_owned_file
 _NEXT_TOKEN_FILE = f"{DEFAULT_FILES.admin_token}.next"
 
 
-class OperatorRemoval(msgspec.Struct):
+class OperatorRemoval(msgspec.Struct, omit_defaults=True):
     removed: str
     # Those whose valid tokens the removed operator may still have.
-    site_ids: list[str] = []
-    operators: list[str] = []
+    site_ids: list[str]
+    operators: list[str]
+    join_token_ids: list[str] = []
 
 
 async def rotate_admin_token(client: AdminClient) -> None:
@@ -70,7 +72,7 @@ async def remove_operator(client: AdminClient, name: str) -> OperatorRemoval:
             await client.save_registry()
             return await _find_known_tokens(client, name)
     is_admin = roles.get(name) == "admin"
-    removal = await _find_known_tokens(client, name) if is_admin else OperatorRemoval(name)
+    removal = await _find_known_tokens(client, name) if is_admin else OperatorRemoval(name, [], [])
     await client.remove_operator(name)
     try:
         return await _find_known_tokens(client, name) if is_admin else removal
@@ -89,8 +91,13 @@ async def _find_known_tokens(client: AdminClient, name: str) -> OperatorRemoval:
         if entry.action in ("operators add", "secrets rotate admin")
     }
     operators = await client.list_operators()
-    return OperatorRemoval(
-        name,
-        [site.site_id for site in sites],
-        [item.name for item in operators if name in (*item.known_to, issuers.get(item.name))],
-    )
+    names = [item.name for item in operators if name in (*item.known_to, issuers.get(item.name))]
+    try:
+        join_tokens = await FleetClient(client).list_join_tokens()
+    except ProblemError as error:
+        # A node of 0.3.1 lacks the route, and its cluster has no join token.
+        if error.code != ErrorCode.NOT_FOUND:
+            raise
+        join_tokens = []
+    token_ids = [item.token_id for item in join_tokens if item.created_by in (name, *names)]
+    return OperatorRemoval(name, [site.site_id for site in sites], names, token_ids)

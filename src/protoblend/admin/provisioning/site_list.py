@@ -7,13 +7,14 @@ import hashlib
 import io
 import itertools
 import math
+import re
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
 from protoblend.admin.errors import AdminError
-from protoblend.csv_input.cells import parse_text
+from protoblend.csv_input.cells import is_missing, parse_text
 from protoblend.csv_input.columns import ColumnOptions, ColumnPool
 from protoblend.csv_input.headers import Header
 from protoblend.csv_input.records import Record
@@ -26,6 +27,8 @@ from protoblend.runtime.text import normalize_name
 
 MAX_FILE_SIZE_BYTES = 256 << 20
 _SUMMARY_LABELS = {"total", "total:", "totals", "subtotal", "sum"}
+# An error value of a spreadsheet in any language, such as `#REF!` or `#NV`, or a dump's `\N`.
+_ERROR_VALUE = re.compile(r"#¡?[^\W\d]\w*(/\w+[!?]?|[!?])|#NV|#NB|Err:\d+|\\N")
 _NO_CHANGE = SettingsChange()
 _SETTING_NAMES = "room_type", "hardware", "mode", "capacity"
 # The spellings of each column that is read.
@@ -177,7 +180,9 @@ def _merge_row(earlier: SettingsChange, *cells: str) -> SettingsChange:
 
 def _merge_tags(column_name: str, earlier_tag: str, tag: str) -> str:
     """Return the tag of a site that may have an earlier row. Raises `ValueError`."""
-    tag = parse_text(column_name, tag)
+    tag = "" if is_missing(tag) else parse_text(column_name, tag)
+    if _ERROR_VALUE.fullmatch(tag):
+        raise ValueError(f"{column_name} is the error value {tag!r}; correct or empty the cell")
     if len(tag) > MAX_TAG_LENGTH:
         raise ValueError(f"{column_name} has {len(tag)} characters; the limit is {MAX_TAG_LENGTH}")
     if earlier_tag and tag and earlier_tag != tag:

@@ -41,6 +41,8 @@ class BatchCommitter(NamedTuple):
     # The rounds whose segments may hold the payload of a new receipt.
     referable_rounds: range
     rules: LimitRules
+    # Level 6: an upload that arrives after a higher sequence does not become the latest one.
+    keeps_highest_sequence: bool = False
 
     def commit_batches(self, batches: list[CommitReceipts]) -> list[list[UploadOutcome]]:
         """Return each batch's outcomes. Its round and its epoch must be the current ones."""
@@ -129,7 +131,14 @@ class BatchCommitter(NamedTuple):
                 outcomes[items["position"][row]] = outcome
             items, uploads = np.delete(items, list(refusals)), np.delete(uploads, list(refusals))
 
-        table.put(items["site"], uploads)
+        sites = items["site"]
+        if (
+            self.keeps_highest_sequence
+            and (is_repeat := table["round"][sites] == round_number).any()
+        ):
+            is_latest = ~is_repeat | (table["sequence"][sites] <= uploads["sequence"])
+            sites, uploads = sites[is_latest], uploads[is_latest]
+        table.put(sites, uploads)
         if (is_tagged := items["room_type_bucket"] != NO_ROOM_TYPE).any():
             self.sites.merge_room_types(
                 items["site"][is_tagged], items["room_type_bucket"][is_tagged]

@@ -330,7 +330,10 @@ class RecordAudit(_RegistryCommand, frozen=True, tag="audit/1"):
 
 
 class RecordKeyDisclosure(_RegistryCommand, frozen=True, tag="disclosure/1"):
-    """These operators may get a snapshot from which they can derive every site's token."""
+    """These operators may get a snapshot from which they can derive every site's token.
+
+    From level 6 on, they also count as holders of the token of `admin`.
+    """
 
     feature_level: ClassVar[int] = 3
     operator_names: list[str]

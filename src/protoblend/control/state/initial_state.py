@@ -65,6 +65,7 @@ def create_initial_state(
         state.checkpoint_digests, state.checkpoint_bases = {}, {}
         state.retention_pins, state.log_digest = {}, b""
         state.raise_versions(NEWEST_VERSIONS)
+        state.remove_deleted_data()
         state.key_record = state.key_record.create_restored_record(now)
         # The restore that reserves a round also checks for later withdrawals. After a lower first
         # round, a withdrawal could not tell that the cluster was restored.

@@ -128,6 +128,13 @@ class ClusterState(Registry, kw_only=True):
         """Differs after every command of an operator, and after every join."""
         return self.admin_request_ids[-1:], len(self.sites)
 
+    @property
+    def has_level_6(self) -> bool:
+        return self.feature_level >= commands.FEATURE_LEVEL_0_4_1
+
+    def has_applied_change(self, change_id: str) -> bool:
+        return change_id in self.change_revisions.change_ids or change_id in self.change_hashes
+
     def get_site_configuration(self, site_id: str) -> SiteConfiguration | msgspec.UnsetType:
         if self.feature_level < commands.FEATURE_LEVEL_0_4_0:
             return msgspec.UNSET
@@ -243,6 +250,10 @@ class ClusterState(Registry, kw_only=True):
                 and self.change_revisions.has_conflict(command, revision)
             ):
                 return CONCURRENT_CHANGE
+            case commands.AdminCommand(change_id=str(change_id)) if (
+                self.has_level_6 and self.has_applied_change(change_id)
+            ):
+                return CONCURRENT_CHANGE
             case commands.CloseRound():
                 if command.round == self.round:
                     self._close_round(command)
@@ -264,6 +275,8 @@ class ClusterState(Registry, kw_only=True):
                 if refusal := joins.join_site(self, command):
                     return refusal
                 self._audit_change(command.audit)
+                if self.has_level_6:
+                    self.change_revisions.record_join(command.token.site_id)
             case commands.RecordOutcomes():
                 self.outcomes.add_round(command.period, command.visits)
             case commands.RecordReport():
@@ -304,6 +317,8 @@ class ClusterState(Registry, kw_only=True):
         if self.feature_level < commands.FEATURE_LEVEL_0_4_0 <= versions.feature_level:
             self.has_all_token_hashes |= not (self.sites or self.revision)
         level = min(versions.feature_level, commands.FEATURE_LEVEL)
+        if self.feature_level < commands.FEATURE_LEVEL_0_4_1 <= level:
+            self._upgrade_to_level_6()
         self.feature_level = max(self.feature_level, level)
         if (
             versions.algorithm_version > self.settings.algorithm_version
@@ -331,6 +346,18 @@ class ClusterState(Registry, kw_only=True):
             or any(site.revoked or site.token_generation > 1 for site in self.sites.values())
         ):
             self.first_valid_round = self.round
+
+    def _upgrade_to_level_6(self) -> None:
+        for change_id in self.change_revisions.change_ids:
+            self.change_hashes.add_change(change_id, self.open_round.record.closes_at)
+        self.change_revisions.change_ids = []
+        self._disclose_admin_token(self.disclosed_key_counts.keys() & self.operators)
+        self.remove_deleted_data()
+
+    def remove_deleted_data(self) -> None:
+        """Remove what deleted sites have left outside the tables of sites. Level 6."""
+        self.space_definitions.detach_sites(self.sites, self.has_token)
+        self._clear_unused_settings()
 
     def start_round(self, round_number: int, now: float, closes_at: float) -> None:
         version = self.settings.algorithm_version
@@ -374,8 +401,8 @@ class ClusterState(Registry, kw_only=True):
         if not batches:
             return []
         tables = self.sites, self.latest_uploads, self.open_round
-        committer = BatchCommitter(*tables, self._get_referable_rounds(), self._get_limit_rules())
-        return committer.commit_batches(batches)
+        rounds, rules = self._get_referable_rounds(), self._get_limit_rules()
+        return BatchCommitter(*tables, rounds, rules, self.has_level_6).commit_batches(batches)
 
     def _seal_round(self, command: commands.SealRound) -> Refusal | None:
         closed = self.get_stored_round(command.round)
@@ -403,14 +430,21 @@ class ClusterState(Registry, kw_only=True):
             max_payload_age=receipts.max_payload_age,
         )
         self.latest_rounds.rows["round"][receipts.get_site_mask()] = record.round
-        deleted_ids = (site_id for site_id in record.excluded_sites if site_id not in self.sites)
-        self.latest_rounds.remove_sites(deleted_ids)
+        self.latest_rounds.remove_sites(filter(self._has_deleted_upload, record.excluded_sites))
         self._apply_retention(command.closed_at)
         self.space_definitions.activate_replacements()
         origin = record.closes_at if command.is_scheduled else command.closed_at
         closes_at = self._get_next_deadline(origin, command.closed_at)
         self.start_round(record.round + 1, command.closed_at, closes_at)
         self.is_deadline_confirmed = self.feature_level < commands.ConfirmRound.feature_level
+
+    def _has_deleted_upload(self, site_id: str) -> bool:
+        """Return whether the site is deleted, or its receipts in the open round are all older."""
+        return site_id not in self.sites or (
+            self.has_level_6
+            and self.latest_uploads.get_upload(site_id) is None
+            and bool(self.open_round.get_site_receipts(site_id))
+        )
 
     def _confirm_deadline(self, now: float) -> None:
         self.is_deadline_confirmed, record = True, self.open_round.record
@@ -477,6 +511,7 @@ class ClusterState(Registry, kw_only=True):
         self.admin_request_ids.append(command.request_id)
         del self.admin_request_ids[:-_REMEMBERED_REQUEST_COUNT]
         token_hashes = self._collect_token_hashes(command)
+        withdrawn_joins = self.encode_joins(_list_withdrawn_sites(command))
         refusal = self._apply_change(command)
         if refusal is None:
             if self.feature_level >= commands.FEATURE_LEVEL_0_4_0:
@@ -485,7 +520,18 @@ class ClusterState(Registry, kw_only=True):
             self._audit_change(command.audit)
             if self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
                 self.change_revisions.record_change(command)
+                self._record_change_id(command.change_id)
+            if self.has_level_6:
+                self.withdrawn_joins += withdrawn_joins
         return refusal
+
+    def _record_change_id(self, change_id: str | None) -> None:
+        if change_id is None:
+            return
+        if self.has_level_6:
+            self.change_hashes.add_change(change_id, self.open_round.record.closes_at)
+        else:
+            self.change_revisions.record_change_id(change_id)
 
     def _apply_change(self, command: commands.AdminChange) -> Refusal | None:
         match command:
@@ -505,6 +551,8 @@ class ClusterState(Registry, kw_only=True):
                 self._finish_rotation(command.rotated_for)
             case commands.RecordKeyDisclosure():
                 self._disclose_site_keys(command.operator_names)
+                if self.has_level_6:
+                    self._disclose_admin_token(command.operator_names)
             case commands.RecordKeys():
                 if isinstance(record := self.key_record.apply(command), Refusal):
                     return record
@@ -519,6 +567,8 @@ class ClusterState(Registry, kw_only=True):
                 self._delete_sites(command.site_ids)
                 self.latest_rounds.remove_sites(command.site_ids)
                 self.latest_uploads.remove_sites(command.site_ids)
+                if self.has_level_6:
+                    self.remove_deleted_data()
             case commands.ChangeOperators():
                 return self._change_operators(command)
             case commands.RemoveWorker():
@@ -529,8 +579,14 @@ class ClusterState(Registry, kw_only=True):
             case commands.ReplaceSpace(site_id=site_id) if not self.has_token(site_id):
                 return Refusal(f"site {site_id!r} is not enrolled, or is revoked")
             case commands.ReplaceSpace():
-                if not self.space_definitions.request_replacement(command.space, command.site_id):
+                if not self.space_definitions.request_replacement(
+                    command.space, command.site_id, keeps_proposals=self.has_level_6
+                ):
                     return Refusal(f"space {command.space!r} has no definition")
+            case commands.AddJoinToken() if (
+                self.has_level_6 and command.verifier in self.join_tokens
+            ):
+                return CONCURRENT_CHANGE
             case commands.AddJoinToken():
                 return joins.add_join_token(self, command)
             case commands.RevokeJoinToken():
@@ -539,7 +595,7 @@ class ClusterState(Registry, kw_only=True):
 
     def _audit_change(self, entry: commands.AuditRecord | None) -> None:
         if self.feature_level > 1 and entry is not None:
-            self._append_audit_entry(entry)
+            self._append_audit_entry(entry, counts_joins=self.has_level_6)
 
     def _change_settings(self, command: commands.ChangeSettings) -> Refusal | None:
         try:
@@ -555,6 +611,8 @@ class ClusterState(Registry, kw_only=True):
         excluded_ids = self.excluded_sites.intersection(command.site_ids)
         if refusal := self._change_sites(command):
             return refusal
+        if command.action == "revoke" and self.has_level_6:
+            self.space_definitions.detach_sites(self.sites, self.has_token)
         if command.action in ("revoke", "exclude"):
             self._withdraw_sites(shared_ids)
         elif command.action == "include" and self.feature_level >= 3:
@@ -659,6 +717,16 @@ class ClusterState(Registry, kw_only=True):
         self.membership = self.membership.remove_voter(name)
         self._audit_change(command.audit)
         return None
+
+
+def _list_withdrawn_sites(command: commands.AdminChange) -> list[str]:
+    """Return the sites whose present tokens become invalid if `command` takes effect."""
+    match command:
+        case commands.ChangeSites(action="revoke") | commands.DeleteSites():
+            return command.site_ids
+        case commands.IssueTokens():
+            return [token.site_id for token in command.tokens]
+    return []
 
 
 def _parse_pin(request_id: bytes) -> bool | None:

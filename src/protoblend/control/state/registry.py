@@ -5,13 +5,16 @@ It holds no secret in the clear. See journal/credentials.md.
 
 import functools
 import itertools
+import zlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from protoblend.control.state import commands
+from protoblend.control.state.change_hashes import ChangeHashes
 from protoblend.control.state.commands import AuditRecord, Operator
 from protoblend.control.state.sites import SiteRecord, SiteTable
 from protoblend.protocol.joins import JoinTokenSummary
@@ -31,6 +34,8 @@ TOKEN_HASH_SIZE_BYTES = 8
 # The `key_index` of a token that a device chose when it joined. No site key yields it.
 DEVICE_KEY_INDEX = 0xFFFF
 JOIN_ACTION = "sites join"
+# The CRC-32 of a site's identifier, and the generation of a token that its device chose.
+_WITHDRAWN_JOIN = np.dtype([("site_hash", "<u4"), ("generation", "<i8")])
 # In a set of recipients, this and an operator's name mark a token from an unfinished rotation. No
 # operator's name has a slash.
 _ROTATION_PREFIX = "rotation/"
@@ -59,6 +64,7 @@ class Registry(msgspec.Struct, kw_only=True):
     # Level 2 from here on. The revision rises with each change by an operator.
     revision: int = 0
     # The distinct settings of sites, by `cohort_index`. Below level 5, each is only a `Cohort`.
+    # From level 6 on, a deletion empties those that no site has.
     cohorts: list[SiteSettings] = msgspec.field(default_factory=lambda: [SiteSettings()])
     # Above the generation of every deleted site, so that no token is ever issued twice.
     min_token_generation: int = 1
@@ -79,6 +85,10 @@ class Registry(msgspec.Struct, kw_only=True):
     applied_entry_digests: set[bytes] = set()
     # Level 5. By verifier.
     join_tokens: dict[bytes, JoinTokenSummary] = {}
+    # Level 6 from here on.
+    change_hashes: ChangeHashes = msgspec.field(default_factory=ChangeHashes)
+    # A `_WITHDRAWN_JOIN` for each joined site whose token was withdrawn, concatenated.
+    withdrawn_joins: bytes = b""
 
     def get_site_settings(self, site_id: str) -> SiteSettings:
         return self.cohorts[self.sites.get(site_id, _UNKNOWN_SITE).cohort_index]
@@ -90,9 +100,21 @@ class Registry(msgspec.Struct, kw_only=True):
     def intern_settings(self, items: Iterable[SiteSettings]) -> list[int]:
         """Return the `cohort_index` of each item."""
         indexes = {settings: index for index, settings in enumerate(self.cohorts)}
-        item_indexes = [indexes.setdefault(settings, len(indexes)) for settings in items]
-        self.cohorts += itertools.islice(indexes, len(self.cohorts), None)
+        # Emptied entries equal the first one.
+        indexes[self.cohorts[0]], item_indexes = 0, []
+        for settings in items:
+            if (index := indexes.setdefault(settings, len(self.cohorts))) == len(self.cohorts):
+                self.cohorts.append(settings)
+            item_indexes.append(index)
         return item_indexes
+
+    def _clear_unused_settings(self) -> None:
+        """No `cohort_index` changes or is reused, because a site table may hold a copy of it."""
+        counts = np.bincount(self.sites.rows["cohort_index"], minlength=len(self.cohorts))
+        self.cohorts = [
+            settings if count else self.cohorts[0]
+            for settings, count in zip(self.cohorts, counts.tolist(), strict=True)
+        ]
 
     def has_token(self, site_id: str) -> bool:
         return not self.sites.get(site_id, _UNKNOWN_SITE).revoked
@@ -129,6 +151,35 @@ class Registry(msgspec.Struct, kw_only=True):
         operator = self.operators.get(operator_name)
         return {operator_name, *(operator.known_to if operator else ())} - {ADMIN_NAME}
 
+    def _disclose_admin_token(self, operator_names: Iterable[str]) -> None:
+        """A backup holds `admin.token`, unless its client leaves the secrets out."""
+        names = tuple(
+            sorted(self.get_token_holders(ADMIN_NAME).union(operator_names) - {ADMIN_NAME})
+        )
+        if (admin := self.operators.get(ADMIN_NAME)) and admin.known_to != names:
+            self.operators = self.operators | {ADMIN_NAME: replace(admin, known_to=names)}
+            self.operators_revision += 1
+
+    def encode_joins(self, site_ids: Iterable[str]) -> bytes:
+        """Return the `withdrawn_joins` records of the sites whose valid token a device chose."""
+        records = [
+            (zlib.crc32(site_id.encode()), site.token_generation)
+            for site_id in site_ids
+            if (site := self.sites.get(site_id, _UNKNOWN_SITE)).key_index == DEVICE_KEY_INDEX
+            and not site.revoked
+        ]
+        return np.array(records, _WITHDRAWN_JOIN).tobytes()
+
+    def list_withdrawn_generations(self, site_id: str) -> list[int]:
+        """Return those of the site's withdrawn joins, and of any other site with its CRC-32."""
+        records = np.frombuffer(self.withdrawn_joins, _WITHDRAWN_JOIN)
+        is_match = records["site_hash"] == zlib.crc32(site_id.encode())
+        return list(map(int, records["generation"][is_match]))
+
+    def merge_withdrawn_joins(self, other: "Registry") -> None:
+        records = np.frombuffer(self.withdrawn_joins + other.withdrawn_joins, _WITHDRAWN_JOIN)
+        self.withdrawn_joins = np.unique(records).tobytes()
+
     def is_token_current(self, site_id: str, generation: int) -> bool:
         site = self.sites.get(site_id, _UNKNOWN_SITE)
         return site.token_generation == generation and not site.revoked
@@ -152,13 +203,22 @@ class Registry(msgspec.Struct, kw_only=True):
             self.sites = SiteTable(names)
             self.sites.update(other.sites)
 
-    def _append_audit_entry(self, entry: AuditRecord) -> None:
+    def _append_audit_entry(self, entry: AuditRecord, *, counts_joins: bool) -> None:
+        """Below level 6, any join in the older half expires first."""
         self.revision += 1
         self.audit_log.append(entry)
         if len(self.audit_log) > MAX_AUDIT_ENTRY_COUNT:
             # Joins expire first, so they displace at most half of the operators' entries.
-            older = itertools.islice(self.audit_log, MAX_AUDIT_ENTRY_COUNT // 2)
-            del self.audit_log[next((i for i, e in enumerate(older) if e.action == JOIN_ACTION), 0)]
+            actions, half_count = (
+                [item.action for item in self.audit_log],
+                MAX_AUDIT_ENTRY_COUNT // 2,
+            )
+            has_excess = (
+                actions.count(JOIN_ACTION) > half_count
+                if counts_joins
+                else JOIN_ACTION in actions[:half_count]
+            )
+            del self.audit_log[actions.index(JOIN_ACTION) if has_excess else 0]
         if entry.compressed_detail:
             size_bytes = sum(len(item.compressed_detail) for item in self.audit_log)
             while size_bytes > MAX_COMPRESSED_AUDIT_BYTES:

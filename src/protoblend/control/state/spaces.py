@@ -4,7 +4,7 @@ The first one for each space and subject stays until an admin replaces it. One t
 has received also gives way once its site has lost its token.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 import msgspec
 
@@ -15,17 +15,19 @@ MAX_DEFINITION_COUNT = 256
 MAX_DEFINITIONS_PER_SITE = 16
 # An encoder and its columns. For a site with fewer definitions, the cluster's limit is doubled.
 _RESERVED_DEFINITIONS_PER_SITE = 2
+# Level 6: stands for a deleted site, and for a revoked one whose definition is unshared.
+_NO_SITE = ""
 
 
 class SpaceDefinitions(msgspec.Struct):
-    # By `SpaceDefinition.key`: the value, and the site that proposed it.
+    # By `SpaceDefinition.key`: the value, and the site that proposed it, or `_NO_SITE`.
     entries: dict[str, tuple[str, str]] = {}
     # Level 5 from here on. The keys whose value only the site that proposed it has received.
     unshared_keys: list[str] = []
     # By key: the value that replaces the entry at the next close, and the site that an admin chose.
     # The value is empty until that site has proposed it.
     replacements: dict[str, tuple[str, str]] = {}
-    # Rises with each replaced entry.
+    # Rises with each replaced entry, and from level 6 on with each superseded request.
     revision: int = 0
 
     def list_requested_keys(self, site_id: str) -> tuple[str, ...]:
@@ -52,11 +54,26 @@ class SpaceDefinitions(msgspec.Struct):
         else:
             self.unshared_keys.remove(key)
 
-    def request_replacement(self, space: str, site_id: str) -> bool:
-        """Return whether `space` has a definition."""
+    def request_replacement(self, space: str, site_id: str, *, keeps_proposals: bool) -> bool:
+        """Return whether `space` has a definition. `keeps_proposals` is set from level 6 on."""
         keys = [key for key in self.entries if key.rpartition("/")[0] == space]
-        self.replacements |= dict.fromkeys(keys, ("", site_id))
+        for key in keys:
+            if keeps_proposals and key in self.replacements:
+                if self.replacements[key][1] == site_id:
+                    continue
+                # A site that is chosen again proposes again only at another revision.
+                self.revision += 1
+            self.replacements[key] = "", site_id
         return bool(keys)
+
+    def detach_sites(self, sites: Container[str], has_token: Callable[[str], bool]) -> None:
+        """Leave nothing that a later device with the identifier of a withdrawn site inherits."""
+        for key, (value, site_id) in self.entries.items():
+            if site_id not in sites or (key in self.unshared_keys and not has_token(site_id)):
+                self.entries[key] = value, _NO_SITE
+        self.replacements = {
+            key: item for key, item in self.replacements.items() if has_token(item[1])
+        }
 
     def activate_replacements(self) -> None:
         """Call this at a close, so that no round has uploads of both definitions."""

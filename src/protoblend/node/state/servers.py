@@ -97,7 +97,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
         RoundRoutes(follower, clock, replication.archive, replication.reader, compute, committer),
         SiteHealthRoutes(compute),
         SpaceRoutes(follower, committer),
-        JoinRoutes(follower, node.access.issuer, replication.checkpointer),
+        JoinRoutes(follower, node.access.issuer, replication.checkpointer, heartbeats),
         DashboardRoutes(follower, heartbeats, activity, compute),
     )
     api_server = await _create_server([*api_routes, *page_routes], [report_problems])

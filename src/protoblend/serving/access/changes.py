@@ -37,7 +37,7 @@ class ChangeRequest(NamedTuple):
 
     def is_applied(self, state: ClusterState) -> bool:
         """Return whether an earlier attempt, whose response may be lost, has taken effect."""
-        return self.change_id in state.change_revisions.change_ids
+        return self.change_id is not None and state.has_applied_change(self.change_id)
 
     @property
     def is_delayed(self) -> bool:

@@ -5,7 +5,6 @@ import functools
 import itertools
 import time
 from collections.abc import Callable
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,15 +17,10 @@ from protoblend.control.state.registry import DEVICE_KEY_INDEX
 from protoblend.protocol import tokens
 from protoblend.protocol.admin import Cohort, OperatorRole, SiteChange
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
-from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
+from protoblend.protocol.limits import MAX_INTEGER, MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.serving.access.authentication import Authenticator, OperatorCredential
 from protoblend.serving.access.bundle_secrets import BundleSecrets
 from protoblend.serving.access.changes import ChangeCommitter, ChangeRequest
-
-
-class _Issue(NamedTuple):
-    site_tokens: dict[str, str]
-    remaining_cohorts: dict[str, Cohort]
 
 
 class Issuer:
@@ -52,7 +46,9 @@ class Issuer:
         # A new token is needed for its verifier, and again for the response.
         create_token = functools.cache(tokens.create_site_token)
 
-        def prepare_change(state: ClusterState) -> tuple[commands.IssueTokens, _Issue]:
+        has_separate_cohorts = _needs_separate_cohorts(change, audit)
+
+        def prepare_change(state: ClusterState) -> tuple[commands.IssueTokens, dict[str, str]]:
             site_ids, is_rotation = list(dict.fromkeys(change.site_ids)), change.action == "rotate"
             if request.is_applied(state):
                 # Only the answer is needed, without the tokens that others have replaced since.
@@ -83,34 +79,32 @@ class Issuer:
             command = commands.IssueTokens(
                 key_index=len(keys) - 1,
                 tokens=records,
-                cohorts=cohorts,
+                cohorts={} if has_separate_cohorts else cohorts,
                 shown_site_ids=site_ids,
                 rotated_for=rotated_for,
                 keeps_uploads=change.keep_uploads,
                 audit=audit,
             )
-            if request.is_applied(state):
-                missing = {
-                    key: tags for key, tags in cohorts.items() if state.get_cohort(key) != tags
-                }
-                return command, _Issue(site_tokens, missing)
-            if _is_too_large(command):
-                return replace(command, cohorts={}), _Issue(site_tokens, command.cohorts)
-            return command, _Issue(site_tokens, {})
+            return command, site_tokens
 
         await self.initialize_operators(request.caller.token)
-        issue = await self.committer.commit_change(request, prepare_change)
-        if issue.remaining_cohorts:
-            await self._commit_cohorts(request.caller, issue.remaining_cohorts)
-        return issue.site_tokens
+        site_tokens = await self.committer.commit_change(request, prepare_change)
+        if has_separate_cohorts:
+            await self._commit_cohorts(request, change.cohorts, "/")
+        return site_tokens
 
-    async def _commit_cohorts(self, caller: OperatorCredential, cohorts: dict[str, Cohort]) -> None:
-        """Commit tags that do not fit into the log entry of their request's tokens."""
+    async def _commit_cohorts(
+        self, request: ChangeRequest, cohorts: dict[str, Cohort], suffix: str
+    ) -> None:
+        """Commit tags that do not fit into the log entry of their request's tokens.
+
+        Each part has the request's `change_id` with its own `suffix`, so it takes effect once.
+        """
         command = commands.IssueTokens(key_index=0, tokens=[], cohorts=cohorts)
         if _is_too_large(command):
-            items = list(cohorts.items())
-            await self._commit_cohorts(caller, dict(items[::2]))
-            await self._commit_cohorts(caller, dict(items[1::2]))
+            items = sorted(cohorts.items())
+            for index in range(2):
+                await self._commit_cohorts(request, dict(items[index::2]), f"{suffix}{index}")
             return
 
         def prepare_change(state: ClusterState) -> tuple[commands.IssueTokens, None]:
@@ -118,9 +112,9 @@ class Issuer:
             return replace(command, key_index=key_index, request_id=request_id), None
 
         revision = self._follower.state.change_revisions.current
-        await self.committer.commit_change(
-            ChangeRequest(caller, time.monotonic(), revision), prepare_change
-        )
+        change_id = request.change_id and request.change_id + suffix
+        part_request = ChangeRequest(request.caller, time.monotonic(), revision, None, change_id)
+        await self.committer.commit_change(part_request, prepare_change)
 
     async def set_operator(
         self,
@@ -152,7 +146,7 @@ class Issuer:
 
     async def remove_operator(self, request: ChangeRequest, name: str, audit: AuditRecord) -> None:
         def change_operators(operators: dict[str, Operator], _: list[bytes]) -> None:
-            if operators.pop(name, None) is None:
+            if operators.pop(name, None) is None and not request.is_applied(self._follower.state):
                 raise ProblemError(ErrorCode.NOT_FOUND, f"there is no operator {name[:80]!r}")
 
         await self._change_operators(request, change_operators, audit)
@@ -246,6 +240,22 @@ class Issuer:
 
 def _is_too_large(command: commands.Command) -> bool:
     return len(commands.encode_command(command)) > commands.MAX_ENTRY_SIZE_BYTES
+
+
+def _needs_separate_cohorts(change: SiteChange, audit: AuditRecord) -> bool:
+    """The result does not depend on the state, so all attempts at a change agree on it."""
+    if not change.cohorts:
+        return False
+    verifier = tokens.compute_verifier(b"")
+    records = [TokenRecord(site_id, MAX_INTEGER, verifier) for site_id in change.site_ids]
+    command = commands.IssueTokens(
+        key_index=0,
+        tokens=records,
+        cohorts=change.cohorts,
+        shown_site_ids=change.site_ids,
+        audit=audit,
+    )
+    return _is_too_large(command)
 
 
 def _get_admin_verifiers(operators: dict[str, Operator]) -> set[bytes]:

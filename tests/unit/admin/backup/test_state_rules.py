@@ -62,7 +62,7 @@ def test_a_change_that_a_restore_keeps_is_recognized_by_its_change_id(machine, p
     prod.apply_command(commands.ChangeSites, "sites exclude", "a", change_id="1", **fields)
     state = restore_later_state(machine, prod, backup, source)
     assert state.excluded_sites == {"a"}
-    assert "1" in state.change_revisions.change_ids
+    assert state.has_applied_change("1")
 
 
 @pytest.mark.parametrize("source", SOURCES)

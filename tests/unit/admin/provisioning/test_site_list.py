@@ -93,3 +93,18 @@ def test_a_larger_share_contains_a_smaller_one_in_any_order():
 )
 def test_a_room_type_that_no_other_site_has_gets_the_nearest_one(names, known_names, expected):
     assert find_unknown_room_types(names, known_names, 20) == expected
+
+
+@pytest.mark.parametrize("cell", ["#N/A", "NA", "NULL", " nan", "-"])
+def test_a_missing_value_is_an_empty_cell(tmp_path, cell):
+    rows = ["site_id,room_type,hardware,mode,capacity", "a" + 4 * f",{cell}", f"b,#1,{cell},,"]
+    (tmp_path / "sites.csv").write_text("\n".join(rows))
+    expected = {"a": SettingsChange(), "b": SettingsChange("#1")}
+    assert read_sites(tmp_path / "sites.csv", []) == expected
+
+
+@pytest.mark.parametrize("cell", ["#REF!", "#NAME?", "#NV", "#N/D", "#¡VALOR!", "Err:502", "\\N"])
+def test_an_error_value_is_refused(tmp_path, cell):
+    (tmp_path / "sites.csv").write_text(f"site_id,room_type\na,{cell}\n", "utf-8")
+    with pytest.raises(AdminError, match="line 2: room_type is the error value"):
+        read_sites(tmp_path / "sites.csv", [])

@@ -1,7 +1,7 @@
 """Join tokens in the state machine, and in the registry that a restore builds."""
 
 from protoblend.admin.backup.later_registry import Source, unite_withdrawals
-from protoblend.control.state import commands, registry
+from protoblend.control.state import commands, registry, revisions
 from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol.joins import JoinTokenSummary
 from protoblend.protocol.site_settings import SiteSettings
@@ -51,6 +51,33 @@ def test_joins_displace_at_most_half_of_the_audit_log(monkeypatch):
         assert state.apply(create_join(state, f"device-{index}")) is None
     assert (len(state.audit_log), state.audit_log[-1].detail) == (10, "device-29")
     assert state.audit_log.count(AUDIT) >= 4
+
+
+def test_a_rare_join_stays_in_the_audit_log_until_it_is_the_oldest_entry(monkeypatch):
+    monkeypatch.setattr(registry, "MAX_AUDIT_ENTRY_COUNT", 10)
+    add_token(state := create_state(), "a")
+    state.apply(join := create_join(state, "device"))
+    for count in range(1, 11):
+        state.apply(commands.RecordAudit(audit=AUDIT))
+        assert (join.audit in state.audit_log) == (count < 10)
+
+
+def test_a_join_conflicts_with_earlier_changes_of_its_site_but_not_of_others(monkeypatch):
+    monkeypatch.setattr(revisions, "_MAX_JOIN_COUNT", 50)
+    add_token(state := create_state(), "a")
+    revision = state.change_revisions.current
+
+    def has_conflict(site_ids):
+        return state.change_revisions.has_conflict(
+            commands.DeleteSites(site_ids=site_ids), revision
+        )
+
+    for index in range(90):
+        assert state.apply(create_join(state, f"device-{index}")) is None
+        assert has_conflict(["device-0"])
+        if index == 49:
+            assert not has_conflict([f"site-{number}" for number in range(5000)])
+    assert len(state.change_revisions.by_join) == 50
 
 
 def test_a_restore_drops_a_join_token_that_any_source_has_revoked():

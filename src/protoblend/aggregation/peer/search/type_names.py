@@ -4,22 +4,16 @@ Unicode's tables differ between Python versions, so only ASCII and the fixed tab
 are used. `SpellingIndex` belongs to algorithm version 3, and `normalize_name` to later ones.
 """
 
-import functools
 import itertools
 import re
-import string
-import stringprep
-import unicodedata
 from collections.abc import Sequence
 
+from protoblend.protocol.room_types import ASCII_NORMALIZATION
+from protoblend.protocol.room_types import normalize_name as normalize_name
 from protoblend.protocol.uploads import ROOM_TYPE_TAG
 
 _Key = tuple[str, ...]
 
-_NORMALIZATION = str.maketrans(
-    string.ascii_uppercase + string.punctuation + string.whitespace + "\N{NO-BREAK SPACE}",
-    string.ascii_lowercase + " " * (len(string.punctuation + string.whitespace) + 1),
-)
 # A number or a single letter tells types apart, as in `hall 2` and `type_b`.
 _DESIGNATOR_PATTERN = re.compile(r"[0-9]+|(?<![^ ])[^ ](?![^ ])")
 _MIN_MISSPELLED_LENGTH = 3
@@ -27,25 +21,10 @@ _MIN_MISSPELLED_LENGTH = 3
 _MIN_LONG_LENGTH, _MAX_LONG_LENGTH = 8, 20
 
 
-@functools.lru_cache(4096)
-def normalize_name(name: str) -> str:
-    """Return `name` without case, spaces and punctuation, except between two numbers."""
-    tables = unicodedata.ucd_3_2_0
-    folded = "".join(map(_fold_case, tables.normalize("NFKC", name))).translate(_NORMALIZATION)
-    words = "".join(" " if tables.category(item)[0] in "PZ" else item for item in folded).split()
-    return re.sub(r"(?<![0-9]) | (?![0-9])", "", " ".join(words))
-
-
 def normalize_tags(tags: dict[str, str]) -> dict[str, str]:
     """Return `tags` with `normalize_name` applied to the room type."""
     name = tags.get(ROOM_TYPE_TAG)
     return tags if name is None else tags | {ROOM_TYPE_TAG: normalize_name(name)}
-
-
-def _fold_case(character: str) -> str:
-    """`map_table_b3` uses the current tables, so a mapping with a later character is ignored."""
-    folded = stringprep.map_table_b3(character)
-    return character if any(map(stringprep.in_table_a1, character + folded)) else folded
 
 
 class SpellingIndex:
@@ -81,7 +60,7 @@ class SpellingIndex:
 
 
 def _join_words(name: str) -> str:
-    return name.translate(_NORMALIZATION).replace(" ", "")
+    return name.translate(ASCII_NORMALIZATION).replace(" ", "")
 
 
 def _list_deletion_counts(name: str) -> list[tuple[int, int]]:
@@ -96,6 +75,6 @@ def _list_keys(name: str, deletion_count: int) -> list[_Key]:
     max_count = 0 if len(text) < _MIN_MISSPELLED_LENGTH else 1 + (len(text) <= _MAX_LONG_LENGTH)
     if deletion_count > max_count:
         return []
-    designators = _DESIGNATOR_PATTERN.findall(name.translate(_NORMALIZATION))
+    designators = _DESIGNATOR_PATTERN.findall(name.translate(ASCII_NORMALIZATION))
     variants = itertools.combinations(text, len(text) - deletion_count)
     return [("".join(variant), *designators) for variant in variants]
