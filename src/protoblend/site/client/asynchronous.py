@@ -31,7 +31,11 @@ from protoblend.site.client.tls import CertificateAuthority
 from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer, Transport
 from protoblend.site.client.uploading import Uploader
-from protoblend.site.errors import BlendExpiredError, raise_problems_as_value_errors
+from protoblend.site.errors import (
+    BlendExpiredError,
+    ClusterUnavailableError,
+    raise_problems_as_value_errors,
+)
 
 UploadSource = Upload | Callable[[], Upload | Awaitable[Upload]]
 
@@ -81,6 +85,7 @@ class AsyncSiteClient:
             state_path = self._state_file = StateFile(site_id, Path(state_path))
         self._state = SiteState(state_path, cutoff_times)
         self.schedule = RoundSchedule(self._dispatcher, self._state)
+        self._newest_upload: UploadSource | None = None
         self._uploader = Uploader(
             site_id, self._dispatcher, self.schedule, self._state, sends_deltas=sends_deltas
         )
@@ -124,8 +129,16 @@ class AsyncSiteClient:
         If the round closes first, the upload goes to the next one; a callable is then called again
         for the current prototypes. An upload that the open round already holds is not sent again.
         """
-        async with self._dispatcher.limit_duration("receipt", timeout_seconds):
-            return await self._uploader.send_upload(upload if callable(upload) else lambda: upload)
+        self._newest_upload = upload
+        try:
+            async with self._dispatcher.limit_duration("receipt", timeout_seconds):
+                return await self._uploader.send_upload(
+                    upload if callable(upload) else lambda: upload
+                )
+        except ClusterUnavailableError:
+            if self._newest_upload is upload and not callable(upload):
+                await self._uploader.queue_upload(upload)
+            raise
 
     async def flush_outbox(
         self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS

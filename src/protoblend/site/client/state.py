@@ -25,6 +25,8 @@ class Outbox(msgspec.Struct, frozen=True):
     last_receipt: Receipt | None = None
     # By CA name: server certificates that start before this Unix time are refused.
     cutoff_times: dict[str, int] = {}
+    # A newer upload than `pending`. It has no key, because no node has named the open round.
+    queued: Upload | None = None
 
 
 @runtime_checkable

@@ -56,6 +56,7 @@ class Uploader:
                     if not self._get_effective_receipt(current.round, upload):
                         continue
                     if outcome == Acknowledged(receipt) or await self._is_held(receipt, upload):
+                        await self.queue_upload(None)
                         return receipt
                 await self._save_pending(round_number, upload)
                 outcome = await self._request_receipt(is_lookup=False)
@@ -68,7 +69,15 @@ class Uploader:
                     await asyncio.sleep(timing.draw_backoff_seconds(refusal_count, cap_seconds))
                 refusal_counts[round_number] += 1
 
+    async def queue_upload(self, upload: Upload | None) -> None:
+        """Keep `upload` for `flush_outbox`, unless it is the pending one."""
+        outbox = self._state.outbox
+        if (queued := None if upload == outbox.pending else upload) != outbox.queued:
+            await self._state.save_outbox(msgspec.structs.replace(outbox, queued=queued))
+
     async def flush_outbox(self) -> Acknowledged | Discarded | None:
+        if (queued := self._state.outbox.queued) is not None:
+            return Acknowledged(await self.send_upload(lambda: queued))
         async with self._lock:
             outcome = await self._request_receipt(is_lookup=True)
             return outcome or await self._request_receipt(is_lookup=False)
@@ -119,7 +128,8 @@ class Uploader:
         if answer.code == ErrorCode.SEQUENCE_CONFLICT or sequence > outbox.sequence:
             self._state.record_conflicting_upload(outbox.round, sequence)
         receipt = answer.receipt or outbox.last_receipt
-        await self._state.save_outbox(Outbox(outbox.round, sequence, None, receipt))
+        queued = self._state.outbox.queued
+        await self._state.save_outbox(Outbox(outbox.round, sequence, None, receipt, queued=queued))
         if answer.receipt:
             if self._sends_deltas:
                 self._delta_base = answer.receipt, outbox.pending

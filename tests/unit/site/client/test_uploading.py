@@ -24,6 +24,7 @@ from tests.support.mock_cluster import (
     build_problem_response,
     lose_upload_request,
     lose_upload_response,
+    never_answer,
 )
 
 
@@ -229,3 +230,19 @@ async def test_token_function_is_called_for_every_request(create_client, uploads
         await client.send_upload(uploads[0])
     path.write_text(TOKEN + "\n")
     assert (await client.send_upload(uploads[0])).sequence == 1
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+async def test_an_offline_upload_stays_in_the_outbox(
+    cluster, client, create_client, uploads, is_replaced
+):
+    cluster.set_fault(never_answer)
+    with pytest.raises(ClusterUnavailableError):
+        await client.send_upload(uploads[0], timeout_seconds=0.2)
+    cluster.set_fault(None)
+    restarted = create_client()
+    if is_replaced:
+        await restarted.send_upload(uploads[1])
+    assert isinstance(await restarted.flush_outbox(), Acknowledged) != is_replaced
+    assert await restarted.flush_outbox() is None
+    assert list(cluster.uploads.values()) == [uploads[is_replaced]]
