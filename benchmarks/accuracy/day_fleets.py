@@ -84,20 +84,28 @@ def create_recorded_fleet(
     clone_directory: Path, case: DayCase, room: str, link: int, test_day: int, seed: int
 ) -> MemoryFleet:
     """One link of `room` is the target. The other three links of both rooms have 300 labels."""
-    days = np.roll(np.arange(wical.DAY_COUNT), -1 - test_day)
     rooms = {
-        (name, index): Room(
-            f"{name}-{index}",
-            {"room_type": name, "hardware": "esp32"},
-            capacity,
-            functools.partial(_replay_rows, recording[days]),
-        )
-        for name, capacity in wical.ROOM_CAPACITIES.items()
-        for index, recording in enumerate(wical.split_links(clone_directory, name))
+        (name, index): link_room
+        for name in wical.ROOM_CAPACITIES
+        for index, link_room in enumerate(list_recorded_rooms(clone_directory, name, test_day))
     }
     donors = [donor for (_, index), donor in rooms.items() if index != link]
     rng = np.random.default_rng([seed, wical.ROOM_CAPACITIES[room], link, test_day])
     return create_fleet(case, [rooms[room, link]], donors, rng)
+
+
+def list_recorded_rooms(clone_directory: Path, name: str, test_day: int) -> list[Room]:
+    """Return a site for each link of the room `name`."""
+    days = np.roll(np.arange(wical.DAY_COUNT), -1 - test_day)
+    return [
+        Room(
+            f"{name}-{index}",
+            {"room_type": name, "hardware": "esp32"},
+            wical.ROOM_CAPACITIES[name],
+            functools.partial(_replay_rows, recording[days]),
+        )
+        for index, recording in enumerate(wical.split_links(clone_directory, name))
+    ]
 
 
 def create_generated_fleet(case: DayCase, seed: int) -> MemoryFleet:

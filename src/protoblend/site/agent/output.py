@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from protoblend.site.model.counting.classifier import OK
 from protoblend.site.rounds import NO_DATA_STATUS
 
 
@@ -27,21 +28,36 @@ class _Period:
 
     def __init__(self) -> None:
         self.last_row: int | None = None
-        self.statuses = collections.Counter[str]()
+        # By the row's count and status.
+        self.row_counts = collections.Counter[tuple[int | None, str]]()
         self.histograms = [collections.Counter[int]() for _ in range(3)]
 
     def add_count(self, count: Count) -> None:
         self.last_row = count.row
-        self.statuses[count.status] += 1
+        self.row_counts[count.value, count.status] += 1
         for histogram, value in zip(self.histograms, count[2:5], strict=True):
             if value is not None:
                 histogram[value] += 1
 
     def summarize_counts(self, start_time: float) -> Count:
-        """The medians and the most frequent status. No values unless half of the rows have one."""
-        has_values = 2 * self.histograms[0].total() >= self.statuses.total()
+        """The medians and their status. No values unless half of the rows have one."""
+        has_values = 2 * self.histograms[0].total() >= self.row_counts.total()
         value, low, high = (_find_median(item) if has_values else None for item in self.histograms)
-        return Count(self.last_row, start_time, value, low, high, self.statuses.most_common()[0][0])
+        return Count(self.last_row, start_time, value, low, high, self._select_status(value))
+
+    def _select_status(self, value: int | None) -> str:
+        """Return `ok` if most rows are `ok`, both of the period and of those with count `value`.
+
+        Otherwise return the most frequent other status of the first of them that fails.
+        """
+        at_value, overall = collections.Counter[str](), collections.Counter[str]()
+        for (row_value, status), row_count in self.row_counts.items():
+            overall[status] += row_count
+            at_value[status] += row_count * (row_value == value)
+        for statuses in at_value, overall:
+            if statuses.pop(OK, 0) <= statuses.total():
+                return statuses.most_common()[0][0]
+        return OK
 
 
 class CountFormatter:

@@ -36,7 +36,12 @@ from protoblend.site.model.coordinates import (
 )
 from protoblend.site.model.counting.classifier import STUCK, CountEstimates
 from protoblend.site.model.parameters import Parameters
-from protoblend.site.model.row_counts import check_rows, count_separately, filter_counts
+from protoblend.site.model.row_counts import (
+    are_repeats_faults,
+    check_rows,
+    count_separately,
+    filter_counts,
+)
 from protoblend.site.model.state import (
     FORMAT_NAME,
     FORMAT_VERSION,
@@ -153,6 +158,12 @@ class SiteModel:
         """Whether the recent rows are not from the room in which the samples were labelled."""
         return self._update_counting_fit().is_moved
 
+    @property
+    def ignored_sample_count(self) -> int:
+        """The number of samples that counting leaves out, as those of a faulty sensor."""
+        fit = self._update_counting_fit()
+        return len(fit.key.labels) - len(fit.valid_indices)
+
     def add_samples(
         self,
         features: ArrayLike,
@@ -214,7 +225,10 @@ class SiteModel:
         Added rows take effect together, once there are `count_rows_until_adaptation` of them.
         """
         rows = convert_features(features, self.encoder.feature_count)
-        self._state = self._state._replace(unlabelled=self._state.unlabelled.add_rows(rows))
+        unlabelled, _, _ = self._state.unlabelled.check_rows(
+            rows, adds_rows=True, checks_repeats=are_repeats_faults(self._state, rows)
+        )
+        self._state = self._state._replace(unlabelled=unlabelled)
 
     def count_rows_until_adaptation(self) -> int:
         """Return how many more unlabelled rows can make the classifier adapt; at least 1."""

@@ -97,9 +97,9 @@ def _fit_curves(
             adaptations = [fit_without_rows(item, parameters) for item in sites]
     if unadapted and len(unadapted.adaptation.prior) != len(adaptations[0].prior):
         unadapted = None
-    is_calibrated = has_enough_labels(data.labels)
+    is_calibrated, max_bound = has_enough_labels(data.labels), data.max_occupancy
     fits = [
-        CurveFit(site.scaler, adaptation, parameters, data.max_count, is_calibrated)
+        CurveFit(site.scaler, adaptation, parameters, max_bound, is_calibrated, site.noise_scales)
         for adaptation in adaptations
     ]
     fits[0] = replace(fits[0], unadapted=unadapted)

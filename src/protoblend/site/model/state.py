@@ -14,6 +14,7 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.archive import Arrays, add_prefix, select_prefix
 from protoblend.site.arrays import ClassMeans, Floats
 from protoblend.site.encoder import Encoder, FeatureEncoder, MissingEncoder
+from protoblend.site.model.counting.signal_check import SignalHistory
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.shared_mean import SharedMean
@@ -52,12 +53,14 @@ class ModelState(NamedTuple):
     tags_digest: str = ""
     # The filter's state after the last counted row.
     belief: Floats = np.empty(0)
+    signal_history: SignalHistory | None = None
     # Not stored.
     parameters: Parameters = Parameters()
 
     @property
-    def max_count(self) -> int:
-        return min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1)
+    def max_occupancy(self) -> int:
+        """The most people that the room may hold. It can exceed the highest class."""
+        return self.capacity or CLASS_COUNT - 1
 
     def drop_blends(self) -> "ModelState":
         return self._replace(history=None)
@@ -108,6 +111,7 @@ def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
         bool(arrays["shares_unlabelled_mean"]),
         str(arrays["tags_digest"]),
         arrays.get("belief", np.empty(0)),
+        SignalHistory(**signal) if (signal := select_prefix("signal", arrays)) else None,
     )
 
 
@@ -254,7 +258,8 @@ def _export_stream(state: ModelState) -> Arrays:
         "last_row": state.unlabelled.last_row,
         "repeat_count": state.unlabelled.repeat_count,
     }
-    return {name: np.asarray(value) for name, value in values.items()}
+    signal = add_prefix("signal", state.signal_history._asdict() if state.signal_history else {})
+    return {name: np.asarray(value) for name, value in values.items()} | signal
 
 
 def _import_stream(arrays: Arrays, feature_count: int) -> UnlabelledRows:

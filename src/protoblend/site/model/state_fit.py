@@ -7,6 +7,7 @@ import numpy as np
 from protoblend.site.arrays import Integers, Rows, find_finite_rows
 from protoblend.site.model.coordinates import convert_rows, is_invertible
 from protoblend.site.model.counting.classifier import CountClassifier
+from protoblend.site.model.counting.signal_check import SignalCheck, fit_signal_check
 from protoblend.site.model.fit.labelled import SiteData
 from protoblend.site.model.fit.sample_statistics import SampleSet
 from protoblend.site.model.fitting import detect_move, fit_classifier, is_blend_harmful
@@ -60,6 +61,8 @@ class Fit(NamedTuple):
     unadapted: CountClassifier | None
     classifier: CountClassifier | None
     is_moved: bool
+    # None unless the site is calibrated, because only then can a count be `ok`.
+    signal_check: SignalCheck | None = None
 
 
 def fit_state(state: ModelState, previous: Fit | None = None) -> Fit:
@@ -85,8 +88,13 @@ def fit_state(state: ModelState, previous: Fit | None = None) -> Fit:
     unadapted = unadapted or fit_classifier(
         labelled._replace(history=history), None, unadapted_local
     )
-    classifier = fit_classifier(data._replace(history=history), unadapted, local)
-    return Fit(key, indices, is_harmful, unadapted, classifier, detect_move(data))
+    data = data._replace(history=history)
+    classifier = fit_classifier(data, unadapted, local)
+    check, curve = previous.signal_check if previous else None, unadapted.main
+    if check is None and curve.is_calibrated and curve.scaler.is_used.any():
+        means = curve.adaptation.discriminant.means
+        check = fit_signal_check(data.samples, curve.scaler, curve.noise_scales, means)
+    return Fit(key, indices, is_harmful, unadapted, classifier, detect_move(data), check)
 
 
 def collect_data(state: ModelState, valid_indices: Integers | None = None) -> SiteData:
@@ -101,7 +109,7 @@ def collect_data(state: ModelState, valid_indices: Integers | None = None) -> Si
         SampleSet(rows, indices, samples["label"][indices]),
         *_convert_blocks(state),
         state.history,
-        state.max_count,
+        state.max_occupancy,
         state.parameters,
     )
 

@@ -82,17 +82,18 @@ class UnlabelledRows(NamedTuple):
         return interval - self.total_row_count % interval
 
     def add_rows(self, features: NDArray[np.float32]) -> "UnlabelledRows":
-        return self.check_rows(features, adds_rows=True)[0]
+        is_wide = features.shape[1] >= MIN_CHECKED_FEATURE_COUNT
+        return self.check_rows(features, adds_rows=True, checks_repeats=is_wide)[0]
 
     def check_rows(
-        self, features: NDArray[np.float32], adds_rows: bool
+        self, features: NDArray[np.float32], adds_rows: bool, *, checks_repeats: bool
     ) -> "tuple[UnlabelledRows, Booleans, Booleans]":
         """Return the next state, and which `features` are stuck and which are flat.
 
-        No repeated or flat row is accepted.
+        No flat row is accepted, and with `checks_repeats` no repeated one.
         """
         repeat_counts, is_flat = np.zeros(len(features), np.int64), find_flat_rows(features)
-        if features.shape[1] >= MIN_CHECKED_FEATURE_COUNT:
+        if checks_repeats:
             repeat_counts = self._count_repeats(features)
         state = self
         if adds_rows and len(features):

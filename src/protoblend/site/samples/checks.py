@@ -8,6 +8,8 @@ from protoblend.site.samples.block_log import BLOCK_SIZE
 
 # A value is corrupt beyond this multiple of its feature's robust range.
 _CORRUPTION_RATIO = 12.0
+# That limit grows by this factor for an occupied sample, if only the empty room has a known range.
+_MAX_OCCUPIED_RATIO = 1000.0
 # A row is outside a class beyond this multiple of the median distance from the class's median.
 _CLASS_RADIUS_RATIO = 4.0
 # See `_is_empty_room_flat`.
@@ -57,19 +59,44 @@ def _is_empty_room_flat(flat_indices: Integers, is_other_occupied: Booleans) -> 
 
 
 def _find_corrupt_samples(features: NDArray[np.float32], labels: Integers) -> Booleans:
-    """Mark the samples with a value far outside the range of its feature in every class."""
+    """Mark the samples with a value far outside the range of its feature in every label group."""
     if len(labels) < BLOCK_SIZE:
         return np.zeros(len(labels), bool)
     center, ranges = _compute_median_and_deviation(features)
-    for label in np.flatnonzero(np.bincount(labels) >= BLOCK_SIZE):
-        median, deviation = _compute_median_and_deviation(features[labels == label])
+    groups = _group_labels(labels)
+    for group in groups:
+        median, deviation = _compute_median_and_deviation(features[np.isin(labels, group)])
         ranges = np.maximum(ranges, np.abs(median - center) + deviation)
     if not ranges.any():
         return np.zeros(len(labels), bool)
     # Sparse features, and all features of a few samples, can have a range near 0 by chance.
     ranges = np.maximum(ranges, np.maximum(np.median(ranges[ranges > 0]), 0.1 * np.abs(center)))
     limits = _CORRUPTION_RATIO * (1 + 2 * BLOCK_SIZE / len(labels)) * ranges
-    return np.asarray(((features < center - limits) | (features > center + limits)).any(axis=1))
+    is_outside = np.asarray(((features < center - limits) | (features > center + limits)).any(1))
+    # A count outside all groups has no measured range. The signal may grow with its square.
+    grouped_labels = np.concatenate([labels[:0], *groups])
+    max_label = grouped_labels.max(initial=0)
+    for index in np.flatnonzero(is_outside & ~np.isin(labels, grouped_labels)):
+        ratio = max(labels[index] / max_label, 1) ** 2 if max_label else _MAX_OCCUPIED_RATIO
+        is_outside[index] = (np.abs(features[index] - center) > ratio * limits).any()
+    return is_outside
+
+
+def _group_labels(labels: Integers) -> list[list[int]]:
+    """Return groups of labels with at least `BLOCK_SIZE` samples, whose median is thus robust.
+
+    A label with that many is its own group. Rarer labels above 0 are pooled, from the highest down.
+    """
+    sizes = np.bincount(labels)
+    groups = [[int(label)] for label in np.flatnonzero(sizes >= BLOCK_SIZE)]
+    pooled: list[int] = []
+    for label in range(len(sizes) - 1, 0, -1):
+        if 0 < sizes[label] < BLOCK_SIZE:
+            pooled.append(label)
+        if sizes[pooled].sum() >= BLOCK_SIZE:
+            groups.append(pooled)
+            pooled = []
+    return groups
 
 
 def _compute_median_and_deviation(rows: NDArray[np.float32]) -> tuple[Floats, Floats]:

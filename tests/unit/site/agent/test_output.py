@@ -1,5 +1,7 @@
 import json
 
+import pytest
+
 from protoblend.site.agent.output import Count, CountFormatter
 from tests.support.agent_rows import draw_features, format_rows
 
@@ -27,6 +29,23 @@ def test_periods_end_promptly_and_one_wrong_time_splits_none():
     assert outputs[8] == "7,60,,,,stuck\n"
     assert "".join(outputs) == outputs[4] + outputs[8]
     assert formatter.format_open_periods() == "9,480,5,5,5,ok\n"
+
+
+@pytest.mark.parametrize(
+    ("groups", "expected"),
+    [
+        ([(1, "ok", 4), (0, "maybe_still", 3), (0, "no_motion", 3)], "0,0,0,maybe_still"),
+        ([(1, "ok", 4), (2, "uncertain", 2), (3, "ok", 4)], "2,2,2,uncertain"),
+        ([(5, "ok", 4), (4, "uncertain", 3), (9, "out_of_range", 3)], "5,5,5,uncertain"),
+        ([(5, "ok", 4), (None, "stuck", 3), (None, "few_packets", 3)], ",,,stuck"),
+        ([(5, "ok", 6), (5, "uncertain", 2), (None, "stuck", 2)], "5,5,5,ok"),
+    ],
+)
+def test_period_is_ok_only_if_most_rows_and_those_of_its_count_are(groups, expected):
+    formatter = CountFormatter("a", "csv", has_details=True, period_seconds=60)
+    for value, status, row_count in groups:
+        formatter.format_counts([Count(1, 0, value, value, value, status)] * row_count)
+    assert formatter.format_open_periods() == f"1,0,{expected}\n"
 
 
 async def test_json_lines_for_each_period(call_agent):

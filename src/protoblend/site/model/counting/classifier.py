@@ -6,6 +6,7 @@ from typing import NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.arrays import Floats, Integers, Rows
 from protoblend.site.model.counting.curve_fit import CurveCounts, CurveFit
 from protoblend.site.model.counting.support import Support
@@ -107,6 +108,8 @@ class CountClassifier:
         bounds = np.clip(np.rint([medians - margins, medians + margins]), 0, max_count)
         # Only the curves' intervals cover people who keep still.
         low, high = np.where(is_ok & (counts > 0), bounds.astype(np.int64), [low, high])
+        # The highest class also stands for every count above it.
+        high[~is_ok & (high == CLASS_COUNT - 1)] = self.main.max_count
         estimates = CountEstimates(counts, low, high, np.where(is_ok, OK, UNCERTAIN))
         if not self.is_calibrated:
             estimates.status[:] = UNCALIBRATED

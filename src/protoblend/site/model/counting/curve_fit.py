@@ -87,6 +87,8 @@ class CurveFit:
     max_count: int
     # Whether the site's own labels fix the scale of its counts.
     is_calibrated: bool
+    # The standard deviation of each scaled feature within the samples of an occupied count.
+    noise_scales: Floats
     # From labels and blend alone, for rows that do not resemble those of the adaptation.
     unadapted: "CurveFit | None" = None
 

@@ -77,9 +77,10 @@ def estimate_support(
     min_far_error = int(_MAX_OK_ERROR * scale) + 1
     # An empty room is rarely taken for several people.
     may_be_lower, may_be_higher = counts > min_far_error, counts + min_far_error <= data.max_label
-    may_be_fuller = ~may_be_higher & (counts + min_far_error <= data.max_count)
+    may_be_fuller = ~may_be_higher & (counts + min_far_error <= data.max_occupancy)
     # Only a very clear signal would show a fuller room, because adapting lowers all counts.
-    may_be_fuller &= local.compute_step_sizes(counts) < data.parameters.clear_step_size
+    is_clear = local.compute_step_sizes(counts) >= data.parameters.clear_step_size
+    may_be_fuller &= ~is_clear
 
     evidence = max(_compute_label_evidence(data), 1) / 10
     deviations = main.adaptation.count_deviations.take(counts, mode="clip") / scale
@@ -101,12 +102,27 @@ def estimate_support(
     )
     risks[:-1, 0] = 0
     is_possible = counts >= main.adaptation.min_known_count
+    # A crowd that is counted as 0 has its own risk.
+    is_distinct = (counts == 0) | is_clear & np.isin(counts, data.labels)
+    is_possible &= is_distinct | (_compute_gap_errors(data.labels) < min_far_error)
     # The empty room is far from all other counts, and is recognized without labels.
     is_possible[0] |= main.adaptation.empty_room is not None
     margins = 0.87 * np.exp(0.55 * autocorrelation + 0.2 * peer_deficits)
     min_deviations = np.full((len(risks), 1), _MIN_DEVIATION)
     min_deviations[:2] += _DEFICIT_DEVIATION * data.label_deficit
     return Support(risks, min_deviations, is_possible, margins, scale)
+
+
+def _compute_gap_errors(labels: Integers) -> Integers:
+    """Return each count's largest distance to an unlabelled count that could be taken for it.
+
+    The curve is only interpolated between labels. The signal may saturate anywhere in such a gap,
+    so even the label at its upper end may stand for any count in it.
+    """
+    counts, known = np.arange(CLASS_COUNT), np.unique(labels)
+    indices = np.searchsorted(known, counts)
+    below, above = np.append(0, known)[indices], np.append(known, 0)[indices]
+    return np.asarray(np.maximum(counts - below, above - counts) - 1)
 
 
 def _compute_label_evidence(data: SiteData) -> float:

@@ -87,6 +87,12 @@ def find_sparse_columns(rows: Rows) -> Booleans:
     return np.asarray((rows == rows.min(axis=0)).sum(axis=0, dtype=np.int32) > len(rows) / 2)
 
 
+def compute_resolutions(rows: Rows) -> Floats:
+    """Return each column's least difference between two values; infinite for a constant one."""
+    gaps = np.diff(sort_columns(rows), axis=0)
+    return np.asarray(gaps.min(axis=0, where=gaps > 0, initial=np.inf), np.float64)
+
+
 def fit_scaler(
     labelled: Rows, labels: Integers, unlabelled: Rows, blend_means: Floats
 ) -> FeatureScaler:

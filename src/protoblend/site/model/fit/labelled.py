@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.arrays import ClassMeans, Floats, Integers, Rows, compute_quantiles
 from protoblend.site.model.fit.calibration import (
     CLASS_POSITIONS,
@@ -55,8 +56,13 @@ class SiteData(NamedTuple):
     # One for each run of `unlabelled`, or none.
     block_means: Rows
     history: BlendHistory | None
-    max_count: int
+    # See `ModelState.max_occupancy`.
+    max_occupancy: int
     parameters: Parameters
+
+    @property
+    def max_count(self) -> int:
+        return min(self.max_occupancy, CLASS_COUNT - 1)
 
     @property
     def labels(self) -> Integers:
