@@ -4,12 +4,17 @@ import contextlib
 import errno
 import itertools
 import os
+import subprocess
+import sys
+from subprocess import PIPE
 
+import numpy as np
 import pytest
 
 from protoblend import (
     AsyncSiteClient,
     AuthenticationError,
+    Encoder,
     JoinToken,
     Site,
     StateError,
@@ -137,6 +142,71 @@ def test_running_sites_follow_a_replaced_definition_from_one_round_on(api, open_
         assert after[0] != encoder.space == after[1] == after[2]
     rows = [item for item in run_cli_json("spaces", "list") if item["space"] == encoder.space]
     assert {(item["site_id"], item["next_site_id"]) for item in rows} == {("right", None)}
+
+
+def test_a_site_in_a_space_of_its_own_replaces_both_definitions_at_once(api, open_site):
+    def open_trained_site(site_id, scale, names):
+        encoder = Encoder(scale * np.eye(3), np.ones(3), space="lab")
+        return open_site(site_id, encoder=encoder, feature_names=names)
+
+    with (
+        open_trained_site("first", 1, ["c", "b", "a"]) as first,
+        open_trained_site("chosen", 2, ["a", "b", "c"]) as chosen,
+    ):
+        run_round(api, first, chosen)
+        run_cli("spaces", "replace", "lab", "--from-site", "chosen")
+        run_round(api, chosen)
+    rows = [item for item in run_cli_json("spaces", "list") if item["space"] == "lab"]
+    assert [(item["site_id"], item["next_site_id"]) for item in rows] == 2 * [("chosen", None)]
+
+
+def test_a_site_that_is_enrolled_again_proposes_its_definition_again(api, tmp_path):
+    encoder, site_id = create_encoder(5), api.enroll_site()
+    options = {"ca": api.cluster.ca_path, "encoder": encoder, "state_directory": tmp_path}
+    with Site(site_id, lambda: api.tokens[site_id], api.cluster.urls, **options) as site:
+        site.send_upload()
+        api.change_sites([site_id], "revoke")
+        with pytest.raises(AuthenticationError):
+            site.send_upload()
+        api.change_sites([site_id])
+        site.send_upload()
+    rows = api.call_admin("GET", "/v1/admin/spaces")
+    assert {item["site_id"] for item in rows if item["space"] == encoder.space} == {site_id}
+
+
+def test_settings_apply_before_the_first_count_and_each_upload_of_a_round(api, open_site):
+    with open_site("capped") as site:
+        site.fetch_blend()
+    run_cli("sites", "configure", "capped", "--capacity", 3)
+    with open_site("capped") as site:
+        site.fetch_blend()
+        assert site.options.capacity == 3
+        site.send_upload()
+        run_cli("sites", "configure", "capped", "--capacity", 2)
+        site.add_samples(draw_features(LABELS, 0), LABELS)
+        site.send_upload()
+        assert site.options.capacity == 2
+
+
+def test_a_joined_agent_needs_no_join_token_and_takes_a_new_token_file(api, token, tmp_path):
+    (tmp_path / "join-token").write_text(token["token"])
+    rows = "label,a,b,c\n" + "".join(f"{n % 3},{n},{n % 5},{n % 7}\n" for n in range(12))
+    (tmp_path / "rows.csv").write_text(rows)
+    command = ["site", "run", "--site-id", "imaged", "--url", api.cluster.urls[0]]
+    command += ["--ca", api.cluster.ca_path, "--state", tmp_path / "state"]
+    run_cli(*command, "--join-token-file", tmp_path / "join-token", tmp_path / "rows.csv")
+    assert "upload saved" in run_cli(*command, tmp_path / "rows.csv").stderr
+
+    command += ["--token-file", tmp_path / "token", "--join-token-file", tmp_path / "join-token"]
+    api.change_sites(["imaged"], "rotate")
+    arguments = [sys.executable, "-m", "protoblend.cli", *map(str, command)]
+    with subprocess.Popen(arguments, stdin=PIPE, stdout=PIPE, stderr=PIPE, text=True) as agent:
+        agent.stdin.write(rows)
+        agent.stdin.flush()
+        assert any("401" in line for line in agent.stderr)
+        (tmp_path / "token").write_text(api.tokens["imaged"])
+        agent.stdin.close()
+        assert "upload saved" in agent.stderr.read()
 
 
 def test_a_restarted_site_reaches_the_nodes_that_it_has_learned_of(start_cluster, tmp_path):

@@ -60,7 +60,9 @@ async def replay_round(
     cohorts: dict[tuple[str, str], CohortChange] = {}
     for site_id, upload in old.select_uploads(uploads, sorted(site_ids)).items():
         key = upload.tags.get(ROOM_TYPE_TAG, ""), upload.tags.get(HARDWARE_TAG, "")
-        before, after = (item.explain_blend(site_id, upload=upload) for item in rounds)
+        before, after = (
+            item.explain_blend(site_id, upload=upload, max_peer_count=None) for item in rounds
+        )
         _add_site(cohorts.setdefault(key, CohortChange(*key)), site_id, before, after)
     changes = [cohorts[key] for key in sorted(cohorts)]
     return Replay(record.round, record.strategy, record.parameters, len(old.site_ids), changes)
@@ -75,7 +77,7 @@ def _add_site(
     is_changed, moved_weights = False, []
     for old, new in zip(before, after, strict=True):
         old_weights, new_weights = _collect_weights(old), _collect_weights(new)
-        is_changed |= (old.peer_count, old_weights.keys()) != (new.peer_count, new_weights.keys())
+        is_changed |= old_weights.keys() != new_weights.keys()
         cohort.gained_class_count += bool(new.peers and not old.peers)
         cohort.lost_class_count += bool(old.peers and not new.peers)
         if old.peers and new.peers:
@@ -88,6 +90,4 @@ def _add_site(
 
 
 def _collect_weights(explanation: ClassExplanation) -> dict[str, float]:
-    """The peers that an explanation does not list count as one, whose identifier is empty."""
-    weights = {peer.site_id: peer.weight for peer in explanation.peers}
-    return collections.defaultdict(float, weights | {"": 1 - sum(weights.values())})
+    return collections.defaultdict(float, {peer.site_id: peer.weight for peer in explanation.peers})

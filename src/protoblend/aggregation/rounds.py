@@ -94,11 +94,15 @@ class PreparedRound:
         return [blends[site_id] for site_id in site_ids]
 
     def explain_blend(
-        self, site_id: str, peer_offset: int = 0, upload: Upload | None = None
+        self,
+        site_id: str,
+        peer_offset: int = 0,
+        upload: Upload | None = None,
+        max_peer_count: int | None = MAX_EXPLAINED_PEER_COUNT,
     ) -> list[ClassExplanation]:
         """Return, for every class, the peers behind it or the reason why it is left out.
 
-        Each class lists up to `MAX_EXPLAINED_PEER_COUNT` peers, after the `peer_offset` heaviest.
+        Each class lists up to `max_peer_count` peers, or all, after the `peer_offset` heaviest.
         `upload` is the site's, if the round was prepared without it.
         """
         (tile,) = self.plan_tiles({site_id: upload or self._uploads[site_id]})
@@ -110,7 +114,7 @@ class PreparedRound:
                 reason = _NO_SAMPLED_HOLDER_REASON
             peer_count = int(np.count_nonzero(peers.weights > 0))
             heaviest = np.argsort(-peers.weights, kind="stable")[peer_offset:peer_count]
-            heaviest = heaviest[:MAX_EXPLAINED_PEER_COUNT]
+            heaviest = heaviest[:max_peer_count]
             site_ids = tile.space.list_site_ids(peers.sites[heaviest])
             values = peers.weights[heaviest].tolist(), peers.distances[heaviest].tolist()
             weights = list(map(PeerWeight, site_ids, *values))

@@ -143,18 +143,22 @@ def run_site(
     from protoblend.site.client.tokens import TokenSource
     from protoblend.site.csi.reader import refuse_binary_capture
     from protoblend.site.encoder import FeatureEncoder, MissingEncoder
-    from protoblend.site.joining import JoinToken
+    from protoblend.site.joining import IDENTITY_FILE, Joiner, JoinToken
     from protoblend.site.onnx_encoder import load_encoder
     from protoblend.site.site import Site
     from protoblend.site.state.store import SiteStore
 
+    def find_issued_token() -> str | None:
+        return _read_site_token(token_file) if token_file and token_file.exists() else None
+
     token: TokenSource | JoinToken
-    if token_file and (token_file.exists() or not join_token_file):
+    can_join = join_token_file or os.path.exists(state_directory / IDENTITY_FILE)
+    if token_file and (token_file.exists() or not can_join):
         token = functools.partial(_read_site_token, token_file)
     elif TOKEN_VARIABLE in os.environ:
         token = os.environ[TOKEN_VARIABLE]
-    elif join_token_file:
-        token = JoinToken(functools.partial(join_token_file.read_text, "utf-8-sig"))
+    elif can_join:
+        token = JoinToken(functools.partial(_read_join_token, join_token_file))
     else:
         message = f"pass it or --join-token-file, or set {TOKEN_VARIABLE}"
         raise typer.BadParameter(message, param_hint="--token-file")
@@ -207,7 +211,9 @@ def run_site(
     def open_site(store: SiteStore, encoder: FeatureEncoder) -> Site:
         return Site(
             site_id,
-            token,
+            Joiner(site_id, token, store.directory, find_issued_token)
+            if isinstance(token, JoinToken)
+            else token,
             ",".join(urls),
             ca=ca,
             encoder=encoder,
@@ -260,6 +266,12 @@ def run_site(
         raise ExpectedError(str(error)) from None
     if invalid_count:
         raise ExpectedError(f"skipped {format_count(invalid_count, 'invalid row')}")
+
+
+def _read_join_token(path: Path | None) -> str:
+    if path is None:
+        raise ValueError("pass --join-token-file or an existing --token-file")
+    return path.read_text("utf-8-sig")
 
 
 def _read_site_token(path: Path) -> str:

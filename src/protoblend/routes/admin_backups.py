@@ -123,7 +123,13 @@ class BackupRoutes:
     async def release_retention(self, request: web.Request) -> web.Response:
         return await self._change_pin(request.match_info["pin_id"], is_released=True)
 
-    @Operation("POST /v1/admin/backups", "Record that a backup is complete", {204: None})
+    @Operation(
+        "POST /v1/admin/backups",
+        "Record that a backup is complete",
+        {204: None},
+        query=("change_id",),
+        errors=(ErrorCode.INVALID_PARAMETER,),
+    )
     async def record_backup(self, request: web.Request) -> web.Response:
         audit = context.create_audit_entry(request, BACKUP_ACTION)
         await self._committer.commit_change(

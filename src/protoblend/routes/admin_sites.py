@@ -137,7 +137,7 @@ class InventoryRoutes:
         "DELETE /v1/admin/site-rotations",
         "Confirm that the tokens that were issued with `rotated_for`, by default any, are saved",
         {204: None},
-        query=("rotated_for",),
+        query=("rotated_for", "change_id"),
         errors=(ErrorCode.INVALID_PARAMETER,),
     )
     async def finish_rotation(self, request: web.Request) -> web.Response:

@@ -41,9 +41,19 @@ class Identity(JoinRequest, kw_only=True, omit_defaults=False):
 
 
 class Joiner:
-    """A `TokenSource`: it returns the site's own token or, during a join, the join token."""
+    """A `TokenSource`: it returns the site's own token or, during a join, the join token.
 
-    def __init__(self, site_id: str, join_token: JoinToken, directory: Path) -> None:
+    A token from `find_issued_token`, which an admin has issued, wins over the device's own.
+    """
+
+    def __init__(
+        self,
+        site_id: str,
+        join_token: JoinToken,
+        directory: Path,
+        find_issued_token: Callable[[], str | None] = lambda: None,
+    ) -> None:
+        self._find_issued_token = find_issued_token
         self._site_id = site_id
         self._join_token = join_token
         self._path = directory / IDENTITY_FILE
@@ -53,6 +63,8 @@ class Joiner:
 
     def __call__(self) -> str:
         identity = self._identity
+        if not self._is_joining and (issued_token := self._find_issued_token()) is not None:
+            return issued_token
         if self._is_joining or not identity.generation:
             return read_token(self._join_token.source)
         token = format_site_token(self._site_id, identity.generation, identity.secret.encode())
@@ -65,6 +77,8 @@ class Joiner:
 
         `call` gets the seconds until the monotonic `deadline`.
         """
+        if self._has_issued_token():
+            return await call(deadline - time.monotonic())
         if not self._identity.generation:
             await self._join_cluster(client, deadline)
         try:
@@ -76,6 +90,13 @@ class Joiner:
                 error.detail += f"; joining again failed: {refusal.detail}"
                 raise error from None
         return await call(deadline - time.monotonic())
+
+    def _has_issued_token(self) -> bool:
+        try:
+            return self._find_issued_token() is not None
+        except (OSError, ValueError):
+            # The request reports the cause.
+            return True
 
     async def _join_cluster(self, client: AsyncSiteClient, deadline: float) -> None:
         async with self._lock:

@@ -44,6 +44,7 @@ MISSED_BLEND_TIMEOUT_SECONDS = 5.0
 # How long after the close a late blend may delay the next round's upload.
 _MAX_BLEND_DELAY_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 1.0
+_SETTINGS_TIMEOUT_SECONDS = 5.0
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -74,7 +75,24 @@ class RoundRunner:
         self.is_sensor_silent = False
 
     async def fetch_blend(self, timeout_seconds: float) -> Blend | None:
-        return await self._run_call(self._client.fetch_blend, timeout_seconds)
+        return await self._run_call(self._fetch_blend, timeout_seconds)
+
+    async def _fetch_blend(self, timeout_seconds: float) -> Blend | None:
+        """The first call also reads the settings, because the caller is about to count."""
+        if self._client.schedule.configuration is not None:
+            return await self._client.fetch_blend(timeout_seconds)
+        settings_task = asyncio.create_task(self._fetch_settings(timeout_seconds))
+        try:
+            blend = await self._client.fetch_blend(timeout_seconds)
+            await settings_task
+            return blend
+        finally:
+            settings_task.cancel()
+
+    async def _fetch_settings(self, timeout_seconds: float) -> None:
+        """After a failure, the site keeps the settings that it has."""
+        with contextlib.suppress(SiteError):
+            await self._client.get_current_round(min(timeout_seconds, _SETTINGS_TIMEOUT_SECONDS))
 
     async def send_upload(self, timeout_seconds: float, *, is_periodic: bool = False) -> Receipt:
         return await self._run_call(
@@ -84,6 +102,9 @@ class RoundRunner:
     async def _send_upload(self, timeout_seconds: float, is_periodic: bool) -> Receipt:
         self._may_have_missed_blend = True
         deadline = time.monotonic() + timeout_seconds
+        if not is_periodic and self._client.schedule.is_round_open:
+            # Otherwise the upload itself reads the open round, and with it the settings.
+            await self._fetch_settings(timeout_seconds / 2)
         while True:
             version = self._definitions_version
             await self._confirm_space(deadline)
@@ -121,6 +142,10 @@ class RoundRunner:
             if isinstance(self._token, Joiner):
                 return await self._token.run_call(self._client, call, deadline)
             return await call(timeout_seconds)
+        except AuthenticationError:
+            # A withdrawal releases the site's unshared definitions.
+            self._confirmations.clear()
+            raise
         finally:
             self._apply_configuration()
 

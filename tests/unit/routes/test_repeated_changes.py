@@ -94,6 +94,15 @@ async def test_a_repeated_enrollment_does_not_set_its_tags_again(reset_nodes, si
     assert api.follower.state.get_cohort(site_ids[0]).room_type == "bus"
 
 
+async def test_a_repeated_confirmation_does_not_finish_a_later_rotation(reset_nodes):
+    api, _ = await reset_nodes()
+    for expected in (False, True):
+        await api.send_request(*REQUESTS["enroll"], token=test_concurrent_changes.ANA_TOKEN)
+        await api.send_request(*REQUESTS["rotate"], query="rotated_for=ana")
+        await api.send_request("DELETE /v1/admin/site-rotations", None, query="change_id=1")
+        assert api.follower.state.needs_rotation("s", "ana") == expected
+
+
 async def test_a_repeated_change_of_settings_returns_the_settings_in_force(reset_nodes):
     api, _ = await reset_nodes()
     route, query = "PATCH /v1/admin/settings", "change_id=1"

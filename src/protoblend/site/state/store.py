@@ -223,12 +223,11 @@ class SiteStore(SiteContent):
 
     def list_definitions(self, requested_keys: Collection[str] = ()) -> list[SpaceDefinition]:
         """Return the definitions that the space rests on, and the site's own for those keys."""
-        definitions = self._plan_space(self.encoder)[1]
+        definitions = {item.key: item for item in self._plan_space(self.encoder)[1]}
         if requested_keys:
             own = spaces.plan_space(self.encoder, self.settings.feature_names, {})[1]
-            requested = {item.key: item for item in own if item.key in requested_keys}
-            return [requested.get(item.key, item) for item in definitions]
-        return definitions
+            definitions |= {item.key: item for item in own if item.key in requested_keys}
+        return list(definitions.values())
 
     def set_definition(self, key: str, value: str) -> None:
         self.settings.definitions[key] = value
