@@ -63,7 +63,7 @@ def _load_arrays(path):
     arrays, clock = np.load(path), UptimeClock()
     counters = arrays["wifi_rx_ts_us" if "wifi_rx_ts_us" in arrays else "device_ticks_us"]
     return [
-        Packet(clock.convert_counter(counter), amplitudes[None], invalid_count=2)
+        Packet(clock.convert_counter(counter), amplitudes[None], invalid_indices=(0, 1))
         for counter, amplitudes in zip(
             counters.tolist(), compute_amplitudes(arrays["csi_data"]), strict=True
         )

@@ -52,7 +52,7 @@ def print_features(
 ) -> None:
     """Print CSV of `time` and the features, with one row every 2 s.
 
-    A window with too few packets has no row.
+    A window with too few packets of one source has no row.
     """
     import csv
 
@@ -77,7 +77,7 @@ def print_features(
         raise ExpectedError(str(error)) from None
     print_notice(
         f"{format_count(row_count, 'row')}, {format_count(sparse_count, 'window')} with too few "
-        f"packets; skipped packets: {packets.format_skip_counts()}"
+        f"packets of one source; skipped packets: {packets.format_skip_counts()}"
     )
     if not row_count:
         raise ExpectedError("no window has enough packets; `protoblend csi inspect` says why")

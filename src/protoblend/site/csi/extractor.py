@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.site.csi import binning, stillness
-from protoblend.site.csi.binning import STEP_SECONDS, Bins
+from protoblend.site.csi.binning import STEP_SECONDS, Bins, bin_packets
 from protoblend.site.csi.features import (
     FEATURE_NAMES,
     WINDOW_SECONDS,
@@ -19,8 +19,9 @@ from protoblend.site.csi.features import (
     compute_features,
 )
 from protoblend.site.csi.packets import Packet
+from protoblend.site.csi.sources import SourceTracker
 
-FEW_PACKETS_STATUS = "few_packets"
+FEW_PACKETS_STATUS, MIXED_SOURCES_STATUS = "few_packets", "mixed_sources"
 # A larger step in time counts only once the next packet confirms it.
 _MAX_TRUSTED_STEP_SECONDS = 1.0
 # These two bound the memory. A packet that follows its link's last one sooner is not used.
@@ -30,6 +31,8 @@ _ACTIVITY_DECAY = 0.5 ** (STEP_SECONDS / 120)
 # Each switch discards the window, so another transmitter needs this multiple of the activity.
 _SWITCH_ACTIVITY_RATIO = 1.25
 _FORGOTTEN_AFTER_STEP_COUNT = 15
+# A window is mixed if its largest source has less than this share of the link's packets.
+_MIN_UNMIXED_SHARE = 0.8
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -41,10 +44,21 @@ class CsiRow(NamedTuple):
     features: NDArray[np.float64] | None
     # From 0.7 on, the last 96 s suggest a person who keeps still. None until they have passed.
     still_score: float | None = None
+    # Whether `features` is None although packets arrived, because no single source sent enough.
+    has_mixed_sources: bool = False
 
     @property
     def status(self) -> str:
-        return FEW_PACKETS_STATUS if self.features is None else "ok"
+        if self.features is not None:
+            return "ok"
+        return MIXED_SOURCES_STATUS if self.has_mixed_sources else FEW_PACKETS_STATUS
+
+
+class _Step(NamedTuple):
+    # By source.
+    bins: dict[int, Bins]
+    # By source. The key None counts the outliers.
+    packet_counts: dict[int | None, int]
 
 
 class _Link:
@@ -55,17 +69,47 @@ class _Link:
         # Those of the current step.
         self.packets: list[Packet] = []
         self.activity, self.idle_step_count = 0.0, 0
-        self.window = collections.deque[Bins | None]([None] * WINDOW_STEP_COUNT, WINDOW_STEP_COUNT)
         self.history = collections.deque[Bins | None](maxlen=stillness.HISTORY_STEP_COUNT)
+        self._window = collections.deque([_Step({}, {})] * WINDOW_STEP_COUNT, WINDOW_STEP_COUNT)
+        self._tracker = SourceTracker()
+        # The window's sources. The selected one comes first, and then the busiest.
+        self._sources: list[int] = []
+        self.has_mixed_sources = False
 
     def end_step(self, start_time: float, is_selected: bool) -> None:
-        bins = None
-        if is_selected and len(self.packets) >= binning.MIN_STEP_PACKET_COUNT:
-            bins = binning.bin_packets(self.packets, start_time)
-        self.window.append(bins)
+        step = _Step({}, {})
+        if is_selected and (streams := binning.split_streams(self.packets)):
+            for source, indices in self._tracker.group_packets(streams).items():
+                if len(indices) >= binning.MIN_STEP_PACKET_COUNT:
+                    step.bins[source] = bin_packets(streams.select_packets(indices), start_time)
+                    step.packet_counts[source] = len(indices)
+            step.packet_counts[None] = len(streams.times) - sum(step.packet_counts.values())
+        self._window.append(step)
+        self._rank_sources()
+        bins = step.bins.get(self._sources[0]) if self._sources else None
         self.history.append(bins and stillness.coarsen_bins(bins))
         self.idle_step_count = 0 if self.packets else self.idle_step_count + 1
         self.packets = []
+
+    def compute_features(self) -> Iterable[NDArray[np.float64]]:
+        """Return the features of each stream, from the first source with enough packets."""
+        for source in self._sources:
+            bins = binning.join_bins([step.bins.get(source) for step in self._window])
+            if bins and len(features := compute_features(bins)):
+                return features
+        return []
+
+    def _rank_sources(self) -> None:
+        counts = collections.defaultdict[int | None, float](float)
+        for step in self._window:
+            for source, count in step.packet_counts.items():
+                counts[source] += count
+        total = sum(counts.values())
+        counts.pop(None, None)
+        self.has_mixed_sources = max(counts.values(), default=0) < _MIN_UNMIXED_SHARE * total
+        if self._sources and self._sources[0] in counts:
+            counts[self._sources[0]] *= _SWITCH_ACTIVITY_RATIO
+        self._sources = sorted((x for x in counts if x is not None), key=lambda x: -counts[x])
 
 
 class CsiExtractor:
@@ -177,8 +221,8 @@ class CsiExtractor:
             link.activity *= _ACTIVITY_DECAY
             if link.idle_step_count > _FORGOTTEN_AFTER_STEP_COUNT:
                 del self._links[key]
-            elif link.transmitter == self.transmitter and (bins := binning.join_bins(link.window)):
-                streams.extend(compute_features(bins))
+            elif link.transmitter == self.transmitter:
+                streams.extend(link.compute_features())
         self._step_count += 1
         self._step_time = self._start_time + self._step_count * STEP_SECONDS
         if self._step_count < WINDOW_STEP_COUNT:
@@ -188,5 +232,5 @@ class CsiExtractor:
             history = binning.join_bins(busiest.history) if is_full else None
             self._still_score = stillness.compute_still_score(history) if history else None
         if not streams:
-            return CsiRow(self._step_time, None)
+            return CsiRow(self._step_time, None, has_mixed_sources=busiest.has_mixed_sources)
         return CsiRow(self._step_time, combine_streams(np.array(streams)), self._still_score)

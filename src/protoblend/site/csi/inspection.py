@@ -4,7 +4,7 @@ import collections
 from typing import Any, NamedTuple
 
 from protoblend.site.csi.binning import MIN_SUBCARRIER_COUNT
-from protoblend.site.csi.extractor import CsiExtractor
+from protoblend.site.csi.extractor import MIXED_SOURCES_STATUS, CsiExtractor
 from protoblend.site.csi.features import WINDOW_SECONDS
 from protoblend.site.csi.packets import MIN_UNIX_TIME
 from protoblend.site.csi.reader import PacketReader
@@ -31,6 +31,7 @@ class Inspection(NamedTuple):
     transmitters: list[TransmitterSummary]
     row_count: int
     usable_row_count: int
+    mixed_row_count: int
 
     def find_problem(self) -> str | None:
         busiest = self.transmitters[0]
@@ -38,6 +39,11 @@ class Inspection(NamedTuple):
             return f"it is shorter than the {WINDOW_SECONDS:g} s of one row"
         if self.usable_row_count >= _MIN_USABLE_SHARE * self.row_count:
             return None
+        if 2 * self.mixed_row_count > self.row_count - self.usable_row_count:
+            return (
+                "its packets alternate between channels, as of several transmitters, receivers or "
+                "antennas, or are damaged, and no channel has enough packets; record one source"
+            )
         if busiest.packets_per_second < MIN_PACKETS_PER_SECOND:
             return (
                 f"the busiest transmitter sends {busiest.packets_per_second:.1f} comparable "
@@ -52,13 +58,13 @@ class Inspection(NamedTuple):
 def inspect_packets(packets: PacketReader, max_seconds: float | None = None) -> Inspection:
     extractor, seconds, last_time = CsiExtractor(), 0.0, None
     links = collections.defaultdict[str, collections.Counter[Any]](collections.Counter)
-    rows = collections.Counter[bool]()
+    rows = collections.Counter[str]()
     for packet in packets:
         if last_time is not None and abs(packet.time - last_time) <= _MAX_STEP_SECONDS:
             seconds = max(seconds + packet.time - last_time, 0)
         last_time = packet.time
         links[packet.transmitter][packet.layout, packet.amplitudes.shape] += 1
-        rows.update(row.features is not None for row in extractor.add_packet(packet))
+        rows.update(row.status for row in extractor.add_packet(packet))
         if max_seconds and seconds >= max_seconds:
             break
     transmitters = []
@@ -68,4 +74,5 @@ def inspect_packets(packets: PacketReader, max_seconds: float | None = None) -> 
         transmitters.append(TransmitterSummary(address, counts.total(), rate, *shape))
     transmitters.sort(key=lambda summary: -summary.packet_count)
     has_unix_time = (last_time or 0) >= MIN_UNIX_TIME
-    return Inspection(round(seconds, 1), has_unix_time, transmitters, rows.total(), rows[True])
+    row_counts = rows.total(), rows["ok"], rows[MIXED_SOURCES_STATUS]
+    return Inspection(round(seconds, 1), has_unix_time, transmitters, *row_counts)

@@ -28,8 +28,8 @@ class Packet(NamedTuple):
     layout: Hashable = ()
     # The number of equal parts of each row of `amplitudes`, each about 20 MHz wide.
     band_count: int = 1
-    # The number of leading subcarriers that may hold other data than a measurement.
-    invalid_count: int = 0
+    # The subcarriers that may hold other data than a measurement.
+    invalid_indices: tuple[int, ...] = ()
 
 
 class UptimeClock:

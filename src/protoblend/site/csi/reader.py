@@ -16,7 +16,7 @@ from typing import BinaryIO, Self, TextIO, cast
 
 from protoblend.csv_input.table import format_raw_csi_message
 from protoblend.site.csi.formats import atheros, esp32, feitcsi, intel5300, nexmon
-from protoblend.site.csi.formats.framing import Chunks, SkipCounts
+from protoblend.site.csi.formats.framing import CUT_REASON, NO_CSI_REASON, Chunks, SkipCounts
 from protoblend.site.csi.packets import Packet
 
 _PARSERS = {
@@ -42,6 +42,8 @@ CHUNK_SIZE = 1 << 16
 # The input is refused if its format is unknown after this many bytes.
 _MAX_HEAD_SIZE = 1 << 18
 _PCAP_HEADER_SIZE = 24
+# Records without CSI identify a format if there are this many for each damaged one.
+_MIN_INTACT_RATIO = 8
 # A live input never ends, so this many consecutive skipped packets are logged.
 _REPORTED_SKIP_COUNT = 500
 # A byte order mark and an ASCII character, as in a serial log that PowerShell has redirected.
@@ -61,10 +63,9 @@ class PacketReader:
     def __init__(self, source: Source, format: str | None, transmitter: str | None = None) -> None:
         if format is not None and format not in _PARSERS:
             raise ValueError(f"format is {format!r}; expected one of {', '.join(FORMAT_NAMES)}")
-        if transmitter and format == "intel5300":
-            raise ValueError("an intel5300 log names no transmitter, so none can be selected")
         self.skip_counts: SkipCounts = collections.Counter()
-        # The total of `skip_counts` at the last packet. None after a warning, until the next one.
+        self._has_new_packets = False
+        # The total of `skip_counts` at the last check after a packet. None after a warning.
         self._previous_skip_count: int | None = 0
         self.format, self._transmitter = format, transmitter and parse_mac_address(transmitter)
         if isinstance(source, str) and source.startswith(UDP_PREFIX):
@@ -90,10 +91,10 @@ class PacketReader:
         has_packets = False
         for packet in packets:
             if self._transmitter in (None, "", packet.transmitter):
-                has_packets, self._previous_skip_count = True, self.skip_counts.total()
+                has_packets = self._has_new_packets = True
                 yield packet
             else:
-                self.skip_counts["other transmitter"] += 1
+                self.skip_counts["other transmitter" if packet.transmitter else "no address"] += 1
         if not has_packets:
             sender = f" from {self._transmitter}" if self._transmitter else ""
             raise ValueError(
@@ -102,6 +103,8 @@ class PacketReader:
             )
 
     def _report_skipped_packets(self) -> None:
+        if self._has_new_packets:
+            self._has_new_packets, self._previous_skip_count = False, self.skip_counts.total()
         previous_count = self._previous_skip_count
         if previous_count is None:
             return
@@ -141,9 +144,9 @@ class PacketReader:
             receiver.bind((address.hostname, address.port))
             while True:
                 payload, (source_host, _) = receiver.recvfrom(CHUNK_SIZE)
-                if packet := nexmon.decode_datagram(payload, time.time(), self.skip_counts):
-                    # The difference between two sensors' channels would look like motion.
-                    yield packet._replace(layout=(source_host, packet.layout))
+                packet = nexmon.decode_datagram(payload, source_host, time.time(), self.skip_counts)
+                if packet:
+                    yield packet
                 self._report_skipped_packets()
 
 
@@ -167,10 +170,14 @@ def detect_format(head: bytes, expected_format: str | None = None) -> str | None
     if b"\0" not in head:
         # Each binary format has zeros in its headers.
         return "esp32" if esp32.MARKER in head else None
+    format_without_csi = None
     for name in sorted(_PARSERS, key=lambda name: name != expected_format):
-        if name != "nexmon" and next(_PARSERS[name](iter([head]), collections.Counter()), None):
+        counts: SkipCounts = collections.Counter()
+        if name != "nexmon" and next(_PARSERS[name](iter([head]), counts), None):
             return name
-    return None
+        if counts[NO_CSI_REASON] >= _MIN_INTACT_RATIO * max(counts[CUT_REASON], 1):
+            format_without_csi = format_without_csi or name
+    return format_without_csi
 
 
 def refuse_binary_capture(stream: TextIO) -> None:

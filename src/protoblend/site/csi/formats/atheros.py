@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.csi.formats.framing import Chunks, SkipCounts, split_records
+from protoblend.site.csi.formats.framing import NO_CSI_REASON, Chunks, SkipCounts, split_records
 from protoblend.site.csi.packets import Packet, UptimeClock, compute_amplitudes
 
 # The size of the rest of the record, the time, the CSI's size, the channel in MHz, an error code,
@@ -26,7 +26,7 @@ def read_atheros_packets(chunks: Chunks, skip_counts: SkipCounts) -> Iterator[Pa
         header = _parse_header(record, 0)
         _, counter, csi_size, channel, error, subcarrier_count, rx_count, tx_count, _ = header
         if not csi_size or error:
-            skip_counts["reception error" if error else "no CSI"] += 1
+            skip_counts["reception error" if csi_size else NO_CSI_REASON] += 1
             continue
         indices, shifts = _locate_components(subcarrier_count, rx_count * tx_count)
         words = np.ndarray(len(record) - 1, "<i2", record, strides=(1,))

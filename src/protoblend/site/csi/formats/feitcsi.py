@@ -13,19 +13,26 @@ from protoblend.site.csi.packets import Packet, UptimeClock, compute_amplitudes
 HEADER = struct.Struct("<I42xBB4xI12x6s14xII176x")
 # In the rate flags: three bits of modulation, and three of the width as 20 MHz times a power of 2.
 MODULATION_SHIFT, WIDTH_SHIFT = 8, 11
+# The rate flags of the modulation, width, antennas, STBC, beamforming and WiFi 6 frame type.
+_LAYOUT_MASK = 7 << MODULATION_SHIFT | 7 << WIDTH_SHIFT | 3 << 14 | 1 << 17 | 1 << 19 | 3 << 23
+# By the number of subcarriers: the firmware's padding at 160 MHz, unless FeitCSI has removed it.
+_PADDING_INDICES = {498: tuple(range(242, 256)), 2020: tuple(range(996, 1024))}
 
 
 def read_feitcsi_packets(chunks: Chunks, skip_counts: SkipCounts) -> Iterator[Packet]:
     clock = UptimeClock()
     for record in split_records(chunks, HEADER.size, _measure_record, skip_counts):
-        _, rx_count, tx_count, _, address, counter, flags = HEADER.unpack_from(record)
+        _, rx_count, tx_count, subcarrier_count, address, counter, flags = HEADER.unpack_from(
+            record
+        )
         components = np.frombuffer(record, "<i2", offset=HEADER.size)
         yield Packet(
             clock.convert_counter(counter),
             compute_amplitudes(components).reshape(rx_count * tx_count, -1),
             address.hex(":"),
-            (rx_count, flags >> MODULATION_SHIFT & 7),
+            (rx_count, flags & _LAYOUT_MASK),
             1 << (flags >> WIDTH_SHIFT & 7),
+            _PADDING_INDICES.get(subcarrier_count, ()),
         )
 
 

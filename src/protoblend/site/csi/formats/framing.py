@@ -3,7 +3,7 @@
 import collections
 from collections.abc import Callable, Iterator
 
-CUT_REASON = "cut or corrupt"
+CUT_REASON, NO_CSI_REASON = "cut or corrupt", "no CSI"
 _REMEMBERED_SIZE_COUNT = 16
 
 Chunks = Iterator[bytes]
@@ -36,8 +36,9 @@ def split_records(
             buffer, offset = buffer[offset:] + chunk, 0
         return True
 
-    def is_whole_record(size: int) -> bool:
-        if fill_buffer(size + header_size):
+    def measure_next_record(size: int) -> int:
+        """Return the size of the record after this one, or 0 if this one is damaged."""
+        if len(buffer) >= offset + size + header_size or fill_buffer(size + header_size):
             next_size = measure_record(buffer, offset + size)
             if next_size and is_weak_header(buffer, offset + size):
                 end = size + next_size
@@ -50,23 +51,24 @@ def split_records(
             tail = buffer[offset + size :]
             next_size = measure_record(tail + buffer[offset + len(tail) : offset + header_size], 0)
         else:
-            return False
+            return 0
         if next_size and next_size not in recent_sizes:
             recent_sizes.append(next_size)
         # A shorter record may have replaced exactly the bytes that this one has lost.
-        return next_size > 0 and not any(
-            other < size and measure_record(buffer, offset + size - other) == other
-            for other in recent_sizes
-        )
+        for other in recent_sizes:
+            if other < size and measure_record(buffer, offset + size - other) == other:
+                return 0
+        return next_size
 
-    while fill_buffer(header_size):
-        size = measure_record(buffer, offset)
-        if size and is_whole_record(size):
+    size = 0
+    while len(buffer) >= offset + header_size or fill_buffer(header_size):
+        size = size or measure_record(buffer, offset)
+        if size and (next_size := measure_next_record(size)):
             yield buffer[offset : offset + size]
-            offset, is_synchronized = offset + size, True
+            offset, size, is_synchronized = offset + size, next_size, True
         else:
             if is_synchronized:
                 skip_counts[CUT_REASON] += 1
-            offset, is_synchronized = offset + 1, False
+            offset, size, is_synchronized = offset + 1, 0, False
     if is_synchronized and offset < len(buffer):
         skip_counts[CUT_REASON] += 1

@@ -27,13 +27,23 @@ PCAP_FILE_FORMAT, PCAP_RECORD_FORMAT = "IHH8xII", "4I"
 # By link type (Ethernet, and two of `tcpdump -i any`): the EtherType's offset, and the header size.
 _LINK_LAYOUTS = {1: (12, 14), 113: (14, 16), 276: (0, 20)}
 _IPV4 = b"\x08\x00"
-_ETHER_TYPES = {_IPV4, b"\x08\x06", b"\x81\x00", b"\x86\xdd", b"\x88\x8e"}
-_IP_UDP_HEADER = struct.Struct(">B8xB10x2xHH2x")
-# By the chanspec's bits 11 to 13.
+# The default snapshot size of tcpdump.
+_MAX_FRAME_SIZE = 1 << 18
+# The version with the header's size, the protocol, the source, the port and the datagram's size.
+_IP_UDP_HEADER = struct.Struct(">B8xB2x4s4x2xHH2x")
+# By the chanspec's bits 11 to 13. It describes the receiver, which also gets narrower frames.
 _BAND_COUNTS = {2: 1, 3: 2, 4: 4, 5: 8}
+# By the number of bands: the null and guard subcarriers, whose values are arbitrary, and three that
+# the firmware of every chip overwrites with the PHY's status: from 28 at 20 MHz, and else from 0.
+_INVALID_INDICES = {1: (0, *range(28, 36))} | {
+    count: (0, 1, 2, *range(32 * count - 5, 32 * count + 6), 64 * count - 1) for count in (2, 4, 8)
+}
 
 
-def decode_datagram(payload: bytes, time: float, skip_counts: SkipCounts) -> Packet | None:
+def decode_datagram(
+    payload: bytes, source_host: str | bytes, time: float, skip_counts: SkipCounts
+) -> Packet | None:
+    """`source_host` identifies the receiver only behind a relay: the firmware's is constant."""
     if len(payload) < HEADER.size or not payload.startswith(MAGIC):
         skip_counts["other traffic"] += 1
         return None
@@ -58,7 +68,11 @@ def decode_datagram(payload: bytes, time: float, skip_counts: SkipCounts) -> Pac
         amplitudes = np.ldexp(magnitudes, words << shift >> shift)
     else:
         amplitudes = compute_amplitudes(words.view("<i2"))
-    return Packet(time, amplitudes[None], address.hex(":"), (core_and_stream, chanspec), band_count)
+    layout, invalid_indices = (
+        (source_host, chip, core_and_stream, chanspec),
+        _INVALID_INDICES[band_count],
+    )
+    return Packet(time, amplitudes[None], address.hex(":"), layout, band_count, invalid_indices)
 
 
 def _check_appended_header(first_header: bytes, header: bytes) -> None:
@@ -92,26 +106,34 @@ def read_nexmon_packets(chunks: Chunks, skip_counts: SkipCounts) -> Iterator[Pac
         _, fraction, size, original_size = record_header.unpack_from(buffer, offset)
         is_valid = (
             fraction < units_per_second
-            and payload_offset - record_header.size <= size <= 1 << 16
-            and size in (original_size, snapshot_size)
-            and buffer[offset + type_offset : offset + type_offset + 2] in _ETHER_TYPES
+            and ip_offset - record_header.size <= size <= _MAX_FRAME_SIZE
+            and (size == original_size or size == snapshot_size < original_size)
         )
         if not is_valid and buffer[offset : offset + 4] in PCAP_MAGICS:
             _check_appended_header(head, buffer[offset : offset + file_header.size])
         return record_header.size + size if is_valid else 0
 
+    def is_other_protocol(buffer: bytes, offset: int) -> bool:
+        return not buffer.startswith(_IPV4, offset + type_offset)
+
     def list_chunks() -> Chunks:
         yield from filter(None, [head[file_header.size :]])
         yield from chunks
 
-    for record in split_records(list_chunks(), ip_offset, measure_record, skip_counts):
-        seconds, fraction, *_ = record_header.unpack_from(record)
-        version, protocol, port, udp_size = _IP_UDP_HEADER.unpack_from(record, ip_offset)
-        is_udp = (record[type_offset : type_offset + 2], version, protocol) == (_IPV4, 0x45, 17)
-        if not is_udp or port != PORT:
+    records = split_records(
+        list_chunks(), ip_offset, measure_record, skip_counts, is_other_protocol
+    )
+    for record in records:
+        if len(record) < payload_offset or is_other_protocol(record, 0):
+            skip_counts["other traffic"] += 1
+            continue
+        seconds, fraction, _, _ = record_header.unpack_from(record)
+        version, protocol, host, port, udp_size = _IP_UDP_HEADER.unpack_from(record, ip_offset)
+        if (version, protocol, port) != (0x45, 17, PORT):
             skip_counts["other traffic"] += 1
         elif packet := decode_datagram(
             record[payload_offset : payload_offset + udp_size - 8],
+            host,
             seconds + fraction / units_per_second,
             skip_counts,
         ):

@@ -1,0 +1,64 @@
+# Comparing only like packets
+
+**Problem.** The features are differences between packets, so two static channels in one window look like
+motion. Independent tests showed that with 20 MHz frames on an 80 MHz channel, two transmitters in an Intel
+log, two Nexmon receivers, a C6's frame formats and a router that switches its antenna. Each earlier case had
+been fixed by adding a field to a packet's layout. Three of these five have no such field.
+
+## What the tools' sources say
+
+| Format | Finding |
+|---|---|
+| Nexmon (`src/csi_extractor.c`) | The chanspec is the receiver's. On every chip, three words are overwritten with the PHY's status, from index 28 at 20 MHz and else from 0. That status has the frame's width, but it is a copy from the last ordinary frame, and older firmware lacks it, so we do not use it. Guard subcarriers are arbitrary |
+| esp-csi | The C5 and C6 print the frame format in the column that was `rx_state`. esp-radar has two more columns, and can print Base64. Gain compensation multiplies each byte, also where two bytes are one 12-bit value (esp-idf issue 18982). Below a gain of 1, the high byte 1 becomes 0, so such a packet cannot be decoded |
+| ESP32-CSI-Tool | A `double` is printed with six digits, and so with an exponent from 11.6 days on |
+| Intel (`netlink/iwl_structs.h`) | Eight more record codes exist. In csiread's sample, a frame precedes each of the 2,998 CSI records, so we take the transmitter from it |
+| Atheros (`recvCSI/main.c`) | Each frame is logged, with or without CSI |
+| FeitCSI | The rate flags name antennas, STBC, beamforming and the frame type. Raw 160 MHz records have padding |
+
+## Sources without a field
+
+`sources.py` clusters the packets of each step by single linkage. Two packets are linked if their distance
+is within twice the distance of each to its third neighbour, so the scale follows noise and motion. Each
+cluster then continues a source whose last packet it can have moved from. A window uses one source. The
+clusters also replace the old rule for single outliers.
+
+We multiplied part of a capture's packets by a smooth shape that differs by 15%, and took the mean of
+`motion_320ms`. One walking person gives 0.22 to 0.39.
+
+| WiCount's empty room | 0.4.0 | Now |
+|---|---|---|
+| One source | 0.08 | 0.08 |
+| A second one in bursts of 0.3 s | 0.26 | 0.09 |
+| Alternating packets, with pauses | 0.17 | 0.09 |
+| A switch every 5 s | 0.16 | 0.08 |
+| A switch every 1.1 s | 0.24 | `mixed_sources` |
+| Random values in 10% of the packets | 0.12 | 0.08 |
+| In 30% | 0.18 | 0.08 |
+| 20% in runs of five, shifted from a random subcarrier on | 0.25 | 0.15 |
+
+At a difference of 7% the result was 0.09 to 0.13, and some windows were not split.
+
+**False splits.** On 68 unchanged recordings of seven rooms, no row lost its features, and a room's mean moved
+by at most 0.003. With every fourth packet, the mean of a moving person fell by up to 0.010. With packets
+in only half of each 0.5 s, where 0.4.0 was near its limit too, up to 9% of a room's rows got a status.
+
+**What failed.**
+
+- A cluster continued a source if either side of the gap moved fast enough. Damaged packets form a cluster
+  that seems to move without bound, and it captured the real source: 10% damage gave up to 0.35, against 0.14
+  before. Requiring both sides cost up to 12% of the rows of bursty traffic. The faster side now counts up to
+  a limit, and of overlapping clusters only the nearest can continue a source.
+- Dropping a packet whose radius is far above that of any nearby packet also dropped the start of each
+  movement: at 25 packets a second, a room's mean fell by 0.013. The packet must now stand out on both sides.
+- Always choosing the nearest source spread the bursts of one moving source over two, after a single false
+  split. The latest source now comes first.
+
+**Not tried.** A threshold on a band's level would find narrow frames, but in CSIKit's samples an empty band has
+up to 0.09 of the strongest, and an occupied one 0.25. Pooling the pairs of all sources would give a count
+where there is now a status, but would mix in a neighbour's motion.
+
+**Left.** With people in the room, sources that differ by less than the motion stay together. A difference of
+40% in bursts raised WiCount's one person from 0.34 to 0.39, about the level of two. No public capture with
+labelled sources was found, so all mixtures are synthetic. The 12-bit decoding follows Espressif's description
+and has seen no real capture.
