@@ -123,6 +123,7 @@ class HttpClient:
         # The most recently used connection is last.
         self._idle_connections: dict[Endpoint, list[_Connection]] = {}
         self._lookups: dict[str, tuple[float, asyncio.Task[list[str]]]] = {}
+        self._known_addresses: dict[str, list[str]] = {}
         self._expiry_time = 0.0
 
     async def __aenter__(self) -> Self:
@@ -209,7 +210,7 @@ class HttpClient:
 
         try:
             async with asyncio.timeout_at(deadline):
-                addresses = await asyncio.shield(self._look_up_addresses(endpoint.host))
+                addresses = await self._get_addresses(endpoint.host)
             await call_hedged(connect_to_address, addresses, _CONNECT_HEDGE_DELAY_SECONDS)
             return connections.pop()
         except OSError as error:
@@ -218,6 +219,15 @@ class HttpClient:
             is_awaited = False
             for connection in connections:
                 connection.close()
+
+    async def _get_addresses(self, host: str) -> list[str]:
+        """During an outage of the DNS, use the last answer. TLS refuses a wrong address."""
+        lookup, known = self._look_up_addresses(host), self._known_addresses.get(host)
+        await asyncio.wait([lookup], timeout=_CONNECT_HEDGE_DELAY_SECONDS if known else None)
+        if known and not (lookup.done() and lookup.exception() is None):
+            return known
+        self._known_addresses[host] = lookup.result()
+        return lookup.result()
 
     def _look_up_addresses(self, host: str) -> asyncio.Task[list[str]]:
         """Calls share a lookup, so those to a stopped node do not flood the resolver."""

@@ -144,6 +144,22 @@ async def test_every_address_is_tried_and_only_a_successful_lookup_is_cached(scr
     assert (len(script.connections), resolve_host.await_count) == (2, 2)
 
 
+@pytest.mark.parametrize("is_silent", [False, True])
+async def test_the_last_addresses_outlast_an_outage_of_the_dns(script, monkeypatch, is_silent):
+    async def fail_lookup(host):
+        if is_silent:
+            await is_over.wait()
+        raise socket.gaierror
+
+    monkeypatch.setattr(http_client, "_ADDRESS_CACHE_SECONDS", 0)
+    is_over = asyncio.Event()
+    for _ in range(2):
+        assert await script.complete_call(RESPONSE.replace(b"1.1", b"1.0")) == (200, b"ok")
+        monkeypatch.setattr(http_client, "_resolve_host", fail_lookup)
+    is_over.set()
+    assert len(script.connections) == 2
+
+
 async def test_a_handshake_with_a_paused_server_frees_the_body_without_a_collection(script):
     class Body(bytearray):
         """Unlike `bytes`, this supports weak references."""

@@ -1,0 +1,9 @@
+# During an outage of the DNS, nodes opened no connection to each other
+
+**Found by** reading, in an independent test of the cluster's core. It was not shown on real nodes.
+
+**Cause.** A node discarded a host's addresses after 10 s, also if the next lookup failed.
+
+**Fix.** It uses the last answer if a lookup fails or takes over 0.25 s. The lookup goes on, so a moved node is still found.
+
+**Test.** `test_the_last_addresses_outlast_an_outage_of_the_dns`.
