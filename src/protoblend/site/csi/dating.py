@@ -1,6 +1,7 @@
 """Converts the times of rows from the packets' clock."""
 
 import itertools
+import logging
 import math
 import time
 from collections.abc import Iterator
@@ -17,6 +18,10 @@ _MAX_DRIFT = 0.001
 _MIN_STEADY_SECONDS = 60.0
 # The largest error of all row times that a first packet with a wrong time may cause.
 _MAX_START_ERROR_SECONDS = 1.0
+# No buffer delays live packets by this much, so a larger difference is an error of their clock.
+_MAX_CLOCK_ERROR_SECONDS = 600.0
+
+_logger = logging.getLogger("protoblend.site")
 
 
 class _DelayTracker:
@@ -49,22 +54,49 @@ class _DelayTracker:
         return True
 
 
+class _ClockCorrector:
+    """Corrects Unix times that arrive live from a wrong clock, as of a router without NTP."""
+
+    def __init__(self) -> None:
+        self._offset, self._sensor_time = 0.0, -math.inf
+
+    def correct_time(self, sensor_time: float, is_live: bool) -> float:
+        error = time.time() - sensor_time
+        if is_live and abs(error) > _MAX_CLOCK_ERROR_SECONDS:
+            if not self._offset:
+                _logger.warning(
+                    "the sensor's clock differs from this device's by %.0f s, so rows are dated by "
+                    "their arrival; to replay a recording, pass --start-time",
+                    -error,
+                )
+            self._offset = error
+        elif is_live or sensor_time <= self._sensor_time:
+            self._offset = 0
+        elif error < self._offset - _MAX_LIVE_DELAY_SECONDS:
+            # The row would lie in the future, so the clock has been set, or this is a recording.
+            self._offset = 0
+        self._sensor_time = sensor_time
+        return sensor_time + self._offset
+
+
 def extract_dated_rows(
     packets: Iterator[Packet], start_time: float | None = None, *, is_live: bool = False
 ) -> Iterator[CsiRow]:
     """Yield rows whose time is the first of these that is known.
 
     1. `start_time`, the Unix time of the first packet, plus the time since that packet.
-    2. The capture's own Unix time.
+    2. The capture's own Unix time. With `is_live`, it is corrected if its clock is far off.
     3. With `is_live`, the time of arrival. It is NaN for a row that has waited in a buffer.
     4. The seconds since the first packet, without the time that a restart of the sensor took.
     """
     first_packet = next(packets)
     previous_time, delays = first_packet.time, _DelayTracker(first_packet.time)
-    offset, has_rows = (start_time or 0) - first_packet.time, False
+    offset, has_rows, clock = (start_time or 0) - first_packet.time, False, _ClockCorrector()
     for row in CsiExtractor().extract_rows(itertools.chain([first_packet], packets)):
         if start_time is None and row.time >= MIN_UNIX_TIME:
             seconds = row.time
+            if is_live:
+                seconds = clock.correct_time(row.time, delays.is_live(row.time))
         elif start_time is None and is_live:
             seconds = time.time() if delays.is_live(row.time) else math.nan
         else:

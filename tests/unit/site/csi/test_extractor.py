@@ -170,6 +170,27 @@ def test_only_rows_that_arrive_live_get_the_time_of_arrival(monkeypatch):
     assert np.allclose(times[6:], range(20, 30, 2), atol=0.1)
 
 
+@pytest.mark.parametrize(
+    ("clock_error", "speed", "expected_error"),
+    [(-3e8, 1, 0), (7200, 1, 0), (-100, 1, -100), (-3e8, 50, -3e8)],
+)
+def test_live_packets_of_a_wrong_clock_get_the_time_of_arrival(
+    monkeypatch, clock_error, speed, expected_error
+):
+    clock = Mock()
+
+    def deliver_packets():
+        for packet in generate_packets():
+            # The packets from 15 s to 22 s wait in a buffer.
+            now = (22 if 15 < packet.time < 22 else packet.time) / speed
+            clock.monotonic.return_value, clock.time.return_value = now, 1.8e9 + now
+            yield packet._replace(time=1.8e9 + clock_error + packet.time)
+
+    monkeypatch.setattr(dating, "time", clock)
+    times = [row.time - 1.8e9 for row in dating.extract_dated_rows(deliver_packets(), is_live=True)]
+    assert np.allclose(times, np.arange(8, 30, 2) + expected_error, rtol=0, atol=0.1)
+
+
 def list_live_times(monkeypatch, sensor_times, arrival_times):
     monkeypatch.setattr(dating, "time", Mock(monotonic=Mock(side_effect=arrival_times)))
     tracker = dating._DelayTracker(sensor_times[0])
