@@ -41,6 +41,11 @@ from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
 
 _SENSOR_WARNING = "the sensor is stuck or dead, so its rows get no count"
+_IGNORED_SAMPLES_WARNING = (
+    "some labelled samples are not used, because their rows look like those of a dead or corrupt "
+    "sensor: they have one value in every feature, or a value far outside its feature's range"
+)
+_SHADOW_WARNING = "the site has a blend but no label, and counts without its blend in shadow mode"
 _MOVED_WARNING = (
     "the rows no longer match the labelled room, so the site has stopped publishing prototypes. "
     "If the device was moved, run `protoblend site reset`"
@@ -357,6 +362,8 @@ class Site:
             self._store.row_history.add_rows(rows, np.where(is_faulty, np.nan, times))
         self._set_warning(_SENSOR_WARNING, bool(is_faulty.any()))
         self._set_warning(_MOVED_WARNING, model.is_moved)
+        self._set_warning(_IGNORED_SAMPLES_WARNING, model.ignored_sample_count > 0)
+        self._set_warning(_SHADOW_WARNING, model.has_blend and not model.can_predict)
 
     def _set_warning(self, message: str, is_active: bool) -> None:
         """Log `message` once each time that its condition begins."""
@@ -381,8 +388,11 @@ def _convert_text(value: str) -> str:
 
 
 def _require_counter(model: SiteModel) -> None:
-    if not model.can_predict:
-        raise ValueError("the site has neither a labelled sample nor a blend to count with")
+    if model.can_predict:
+        return
+    if model.has_blend:
+        raise ValueError(_SHADOW_WARNING)
+    raise ValueError("the site has neither a labelled sample nor a blend to count with")
 
 
 def _mask_counts(counts: NDArray[np.int64], is_faulty: NDArray[np.bool_]) -> NDArray[np.int64]:

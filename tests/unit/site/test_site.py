@@ -20,7 +20,7 @@ from tests.support.mock_cluster import (
     build_problem_response,
     lose_upload_response,
 )
-from tests.support.toy_site import FEATURE_COUNT, ToySite
+from tests.support.toy_site import FEATURE_COUNT, ToySite, create_blend
 
 LABELS = np.repeat([0, 1, 2, 3], [9, 6, 4, 2])
 FEATURES = np.float32(LABELS[:, None] + np.random.default_rng(0).normal(0, 0.05, (len(LABELS), 8)))
@@ -113,6 +113,28 @@ async def test_background_rounds_outlast_a_refusal(cluster, create_site, monkeyp
     await wait_until(lambda: (2, 1) in cluster.uploads)
     assert site.last_blend.round == 1
     assert cluster.uploads[2, 1].tags.items() >= {("room_type", "bus"), (MODE_TAG, "shadow")}
+
+
+async def test_site_reports_the_samples_that_it_does_not_use(create_site, caplog):
+    features, labels = ToySite().draw(60)
+    site = create_site(encoder=create_encoder(FEATURE_COUNT))
+    site.add_samples(features[1:], labels[1:])
+    site.predict(features)
+    assert "samples are not used" not in caplog.text
+    site.add_samples(features[:1] + 1e9, labels[:1], ids=[1])
+    site.add_samples(*ToySite().draw(20))
+    site.predict(features)
+    assert "samples are not used" in caplog.text
+
+
+async def test_unlabelled_site_names_shadow_mode_as_the_cause_of_no_count(create_site, caplog):
+    toy = ToySite()
+    site = create_site(encoder=create_encoder(FEATURE_COUNT), mode="shadow")
+    with site._state.lock_model() as model:
+        model.apply_blend(create_blend(model.encoder, toy.means))
+    with pytest.raises(ValueError, match="has a blend but no label"):
+        site.predict(toy.draw(4)[0])
+    assert "in shadow mode" in caplog.text
 
 
 async def test_new_encoder_keeps_the_samples(cluster, create_site):

@@ -18,7 +18,7 @@ from protoblend.site.errors import StateError
 from protoblend.site.site import Site
 from protoblend.site.state.store import SiteStore
 
-# The status of a row while the site has neither a label nor a blend.
+# The status of a row while the site has neither a label nor a blend that its mode uses.
 _NO_MODEL_STATUS = "no_model"
 # A larger step between the times of two rows is reported.
 _MAX_BACKWARD_STEP_SECONDS, _MAX_FORWARD_STEP_SECONDS = 3600, 7 * 86400

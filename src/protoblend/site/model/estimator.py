@@ -148,10 +148,14 @@ class SiteModel:
         return self._state.tags_digest
 
     @property
+    def has_blend(self) -> bool:
+        """Whether the site holds a blend. It counts with it only in mode `sharing`."""
+        return self.mode != "none" and self._state.history is not None
+
+    @property
     def can_predict(self) -> bool:
         """Whether the site has a labelled sample or a blend to count with."""
-        has_blend = self.mode == "sharing" and self._state.history is not None
-        return has_blend or len(self.sample_store.samples) > 0
+        return (self.mode == "sharing" and self.has_blend) or len(self.sample_store.samples) > 0
 
     @property
     def is_moved(self) -> bool:

@@ -4,10 +4,16 @@ import numpy as np
 import pytest
 
 from protoblend.evaluation.metrics import HARM_THRESHOLD
+from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import create_blend
 from tests.unit.site.model.test_whole_days import Room
-from tests.unit.site.model.test_wrong_counts import compute_mae, train_model
+from tests.unit.site.model.test_wrong_counts import (
+    compute_mae,
+    create_saturating_rows,
+    create_unlabelled_model,
+    train_model,
+)
 
 
 def expect_failure(reason):
@@ -64,3 +70,48 @@ def test_adapting_does_not_raise_the_error_with_labels_of_two_counts():
         losses.append(compute_mae(model.predict(rows), counts) - unadapted_mae)
     with check_promise():
         assert max(losses) <= HARM_THRESHOLD
+
+
+@expect_failure("undetected_empty_room_counts_as_crowd")
+def test_empty_room_is_not_counted_as_a_crowd_with_only_high_labels():
+    site = GENERATORS["motion"](SCENARIOS["mostly_empty"], 402, 172)
+    model = train_model(site.train.features, site.train.labels)
+    model.add_unlabelled_rows(site.history.features)
+    counts = model.count_rows(site.test.features).counts[site.test.labels == 0]
+    with check_promise():
+        assert counts.mean() < 1
+
+
+@expect_failure("gain_change_counts_as_people")
+def test_change_of_gain_is_not_counted_where_the_labels_barely_separate_counts():
+    rng, labels, counts = np.random.default_rng(0), np.arange(11).repeat(30), np.full(400, 2)
+    levels, step = rng.normal(-60, 3, 16), rng.normal(-0.3, 0.06, 16)
+    samples, rows = (
+        levels + np.outer(part, step) + rng.normal(0, 0.3, (len(part), 16))
+        for part in (labels, counts)
+    )
+    estimates = train_model(samples, labels).count_rows(rows - 1)
+    with check_promise():
+        assert compute_mae(estimates.counts, counts) < 1
+
+
+@expect_failure("vacant_room_counts_as_occupied")
+def test_vacant_room_without_labels_is_counted_as_empty():
+    rng, mean_counts = np.random.default_rng(0), []
+    for offset in 4 * rng.normal(size=(4, 64)):
+        model = create_unlabelled_model(lambda counts: create_saturating_rows(counts, rng))
+        rows = create_saturating_rows(np.zeros(900), rng, 2, 1.0) + offset
+        model.add_unlabelled_rows(rows[:600])
+        mean_counts.append(model.count_rows(rows[600:]).counts.mean())
+    with check_promise():
+        assert max(mean_counts) < 0.5
+
+
+@expect_failure("similar_room_is_no_move")
+def test_move_to_a_similar_room_loses_ok():
+    rng, labels = np.random.default_rng(0), np.tile(np.arange(11), 3).repeat(10)
+    model = train_model(create_saturating_rows(labels, rng), labels)
+    model.capacity, counts = 10, rng.integers(0, 11, 32).repeat(16)
+    estimates = model.count_rows(create_saturating_rows(counts, rng, offset_seed=2))
+    with check_promise():
+        assert "ok" not in estimates.status[64:]

@@ -57,6 +57,14 @@ def test_empty_room_is_marked_with_adjacent_high_labels():
     assert_marked(model.count_rows(create_rows(np.zeros(300), 0, 64)), 0)
 
 
+@pytest.mark.parametrize("classes", [(18, 19, 20), (9, 10), (12, 13, 14)])
+def test_empty_room_is_not_counted_as_a_crowd_with_adjacent_high_labels(classes):
+    labels = np.repeat(classes, 30)
+    for seed in range(3):
+        model = train_model(create_rows(labels, seed, 64), labels)
+        assert model.count_rows(create_rows(np.zeros(300), seed, 64)).counts.mean() < 1
+
+
 def test_interval_of_an_empty_room_includes_zero_with_only_high_labels():
     labels, missed_shares = np.repeat([4, 5, 6], 30), []
     for seed in range(4):
@@ -110,6 +118,11 @@ def count_one_person_below_the_labels(seed):
 @pytest.mark.parametrize("seed", range(4))
 def test_one_person_near_an_extrapolated_class_0_is_marked(seed):
     assert_marked(count_one_person_below_the_labels(seed), 1)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_one_person_near_an_extrapolated_class_0_is_counted(seed):
+    assert np.mean(count_one_person_below_the_labels(seed).counts == 0) < 0.3
 
 
 def test_counts_from_a_few_labels_of_two_counts_are_marked():

@@ -17,7 +17,7 @@ from protoblend.site.model.fit.sample_statistics import SampleSet
 
 # A misfit is the mean absolute residual of the features, in deviations of the labelled noise.
 # The limit for the moving average of the residuals, and the margin that a single row adds to it.
-_MAX_MISFIT, _ROW_MISFIT_MARGIN = 0.75, 1.0
+_MAX_MISFIT, _ROW_MISFIT_MARGIN = 0.85, 1.0
 # Both grow by the first value over the root of the number of features. Few samples understate the
 # noise, so they also grow by the second over its degrees of freedom.
 _FEATURE_ALLOWANCE, _SAMPLE_ALLOWANCE = 2.0, 3.0
@@ -30,7 +30,7 @@ _QUIET_ALLOWANCE, _QUIET_CHANGE_SHARE, _UNLABELLED_EMPTY_ALLOWANCE = 2.0, 0.5, 3
 # After this many consecutive misfits of an occupied room, those factors are void until a row fits.
 _FOREIGN_RUN_LENGTH = 16
 # A row with a larger misfit is invalid. No feature adds more than the second value.
-_MAX_VALID_MISFIT, _MAX_FEATURE_RESIDUAL = 5.0, 10.0
+_MAX_VALID_MISFIT, _MAX_FEATURE_RESIDUAL = 7.0, 10.0
 # The weight of the earlier rows in the moving average.
 _DECAY = 7 / 8
 # These changes are no misfit: a gain, as a ratio and in decibels, and drift along the main axes of
@@ -186,10 +186,13 @@ def fit_signal_check(
     groups = empty if len(empty) else occupied, occupied
     resolutions = compute_resolutions(scaler.scale_means(samples.subsample().get_rows()))
     chances = np.minimum(resolutions, 1)
-    empty_allowance, max_quiet_change = _UNLABELLED_EMPTY_ALLOWANCE, np.inf
-    if 0 in samples.labels:
-        empty_allowance = _QUIET_ALLOWANCE
-        max_quiet_change = _QUIET_CHANGE_SHARE * np.median(occupied.mean(axis=1))
+    max_empty_misfit = _QUIET_ALLOWANCE * max_misfit
+    max_quiet_change = _QUIET_CHANGE_SHARE * np.median(occupied.mean(axis=1))
+    if 0 not in samples.labels:
+        # The first person can change the signal as much as all the others.
+        extent = np.abs(means[-2] - means[0]).mean()
+        max_empty_misfit = max(_UNLABELLED_EMPTY_ALLOWANCE * max_misfit, extent)
+        max_quiet_change = np.inf
     return SignalCheck(
         scaler,
         means,
@@ -197,7 +200,7 @@ def fit_signal_check(
         weights.astype(np.float64),
         max_misfit,
         allowance * _ROW_MISFIT_MARGIN,
-        min(max_misfit * empty_allowance, _MAX_VALID_MISFIT),
+        min(max_empty_misfit, _MAX_VALID_MISFIT),
         max_quiet_change,
         np.array([_compute_run_limits(group < _REPEAT_TOLERANCE, chances) for group in groups]),
         np.array([_compute_run_limits(group.max(axis=1) == 0, chances.prod()) for group in groups]),

@@ -201,6 +201,7 @@ class ScaledSite:
             covariance = calibration.compute_mean_covariance()[classes, classes]
             means = self._limit_shrinkage(means, whiten)
         known_labels = np.union1d(self._own.labels, blend.labels if blend else [])
+        means = _extend_lower_classes(means, known_labels, whiten)
         if 0 not in known_labels:
             # The first person changes the signal far more than an extrapolation suggests.
             covariance[0, 0] += 10 * np.square(whiten(means[-1] - means[0])).mean()
@@ -323,6 +324,23 @@ class ScaledSite:
         is_sparse = is_sparse[self.scaler.is_used]
         variances = np.square(self.noise_scales * self.scaler.scales)
         return np.where(is_sparse, np.median(variances) / np.square(self.scaler.scales), 1e-6)
+
+
+def _extend_lower_classes(means: Floats, known_labels: Integers, whiten: Whitener) -> Floats:
+    """Move the classes below `known_labels` out to at least where a linear signal puts them.
+
+    A calibrated curve turns back toward the labels' mean, but a signal only saturates upward. A
+    single class below the labels is left to the adaptation.
+    """
+    labels = known_labels[known_labels < len(means)].astype(np.int64)
+    if len(labels) < 2 or (lowest := labels[0]) < 2:
+        return means
+    positions = labels - labels.mean()
+    slope = positions @ means[labels] / (positions @ positions)
+    axis = whiten(slope)
+    offsets = whiten(means[:lowest] - means[lowest]) @ axis / (axis @ axis + 1e-30)
+    shifts = np.minimum(np.arange(-lowest, 0) - offsets, 0)
+    return np.vstack([means[:lowest] + np.outer(shifts, slope), means[lowest:]])
 
 
 def _limit_errors(errors: Floats, axis: Floats) -> Floats:
