@@ -12,6 +12,7 @@ import pytest
 
 from protoblend.control.etcd.log import EtcdLog
 from protoblend.protocol.errors import UnavailableError
+from protoblend.storage.segments import SegmentStore
 from tests.support.api_client import ApiClient
 from tests.support.cluster import wait_until
 from tests.support.faults.etcd import open_etcd_client
@@ -87,9 +88,25 @@ async def test_open_round_is_served_while_an_entry_waits_for_stalled_disks(creat
         assert response.headers["Protoblend-Highest-Sequence"] == "7"
 
 
+async def compact_log_past_node3(cluster):
+    """Each admin change causes a checkpoint, and nodes delete the entries before the last two."""
+    config = cluster.local.cluster
+    stores = {
+        name: SegmentStore(cluster.get_data_directory(name) / "segments") for name in cluster.names
+    }
+    for site_id in ("first", "second", "third"):
+        index = max(stores["node1"].list_numbers("checkpoint"))
+        request = "POST", "/v1/admin/sites", {"site_ids": [site_id]}, "node1"
+        assert call_until_answered(config, config.admin_token, *request)[0] == 200
+        await wait_until(
+            lambda index=index: max(stores["node1"].list_numbers("checkpoint")) > index
+        )
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
 @pytest.mark.parametrize("is_restarted", [False, True])
 async def test_close_and_revocation_hold_on_a_node_that_missed_them_before_a_stall(
-    create_cluster, is_restarted
+    create_cluster, is_restarted, is_compacted
 ):
     cluster = await create_cluster(has_proxies=True)
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "revoked"])
@@ -104,6 +121,8 @@ async def test_close_and_revocation_hold_on_a_node_that_missed_them_before_a_sta
     revocation = "/v1/admin/sites", {"action": "revoke", "site_ids": ["revoked"]}
     for request in (("/v1/admin/rounds/2/close", None), revocation):
         assert call_until_answered(config, config.admin_token, "POST", *request, "node1")[0] == 200
+    if is_compacted:
+        await compact_log_past_node3(cluster)
     assert get_blend("bus", "node3")[0] == 503
     async with stall_disks(cluster, *stalled_names):
         if is_restarted:
@@ -114,14 +133,10 @@ async def test_close_and_revocation_hold_on_a_node_that_missed_them_before_a_sta
         if is_restarted:
             request = tokens["revoked"], "GET", "/v1/sites/revoked/blend", None, "node3"
             assert call_until_answered(config, *request)[0] == 401
-            # Round 2's manifest may be only on the stalled disks, which a new process must flush.
-            status, blend = get_blend("bus", "node3")
-            assert status == 503 or blend["round"] == 2
-        else:
-            for name in reversed(cluster.names):
-                status, blend = call_until_answered(config, tokens["bus"], "GET", path, None, name)
-                assert (status, blend.get("round")) == (200, 2)
-                assert get_blend("revoked", name)[0] == 401
+        for name in reversed(cluster.names):
+            status, blend = call_until_answered(config, tokens["bus"], "GET", path, None, name)
+            assert (status, blend.get("round")) == (200, 2)
+            assert get_blend("revoked", name)[0] == 401
 
 
 async def test_a_revocation_waits_for_a_majority_of_records_while_blends_are_served(create_cluster):
@@ -191,6 +206,50 @@ async def test_a_node_whose_member_cannot_write_still_serves_blends(create_clust
         assert call_until_answered(*request, "node1")[0] == 200
         statuses = [call_node(*request, "node3")[0] for _ in range(3)]
     assert statuses == [200] * 3
+
+
+async def test_blends_are_served_while_a_majority_can_neither_read_nor_write(create_cluster):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await asyncio.to_thread(run_round, config, tokens)
+    for name in ("node1", "node2"):
+        await cluster.injectors[name].inject_faults(access_error="EIO")
+        # As after a failed write. The node then reads its disk again.
+        os.kill(cluster.get_etcd_pid(name), signal.SIGKILL)
+        await wait_until(functools.partial(cluster.count_log_lines, name, "supervise_member will"))
+    for name in cluster.names:
+        request = tokens["bus"], "GET", "/v1/sites/bus/blend", None, name
+        assert call_until_answered(config, *request)[0] == 200
+    assert not cluster.local.is_ready("node1")
+    for injector in cluster.injectors.values():
+        injector.set_faults()
+    await cluster.wait_until_ready()
+    assert not cluster.count_log_lines("node1", "rejoin")
+
+
+async def test_a_node_is_not_ready_while_the_open_segment_takes_no_upload(create_cluster):
+    cluster = await create_cluster(1)
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    (path := cluster.get_data_directory("node1") / "segments/1.uploads").mkdir()
+    upload = {"space": "demo", "classes": [0], "sample_counts": [12], "prototypes": [[0.5, 1.0]]}
+    request = tokens["bus"], "PUT", "/v1/sites/bus/rounds/1/uploads/1", upload
+    assert call_node(config, *request)[0] == 503
+    await wait_until(lambda: not cluster.local.is_ready("node1"))
+    path.rmdir()
+    # A load balancer sends no upload to a node that is not ready.
+    await cluster.wait_until_ready()
+    assert call_node(config, *request)[0] == 201
+
+
+async def test_a_node_with_an_emptied_full_disk_waits_for_space(create_cluster):
+    cluster = await create_cluster()
+    await cluster.kill_nodes("node3")
+    await cluster.damage_disk("node3", "empty")
+    cluster.injectors["node3"].set_faults(write_error="ENOSPC", free_disk_bytes=0)
+    cluster.start_nodes("node3")
+    await wait_until(lambda: cluster.count_log_lines("node3", "supervise_member will be retried"))
+    cluster.injectors["node3"].set_faults()
+    await cluster.wait_until_ready(*cluster.names)
 
 
 async def test_etcd_has_reserved_blocks_and_restarts_with_the_reserve_file(create_cluster):

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import itertools
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 
 from protoblend.config.node import NodeBundle
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.runtime.files import is_disk_full_error
 from protoblend.runtime.tasks import log_failure, spawn_task
 from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.index import get_prefix
@@ -94,6 +96,8 @@ class SegmentDisk:
         self._queued_bytes = 0
         self._write_start_times: dict[SegmentKey, float] = {}
         self._read_start_times: dict[object, float] = {}
+        # One record of the newest upload segment whose last write has failed.
+        self._failed_request: StoreRequest | None = None
         self._unsaved_keys: set[SegmentKey] = set()
         self._executor = ThreadPoolExecutor(_WRITER_THREAD_COUNT, "segment-writer")
 
@@ -139,10 +143,16 @@ class SegmentDisk:
         if request.references and not write and not self.is_cache:
             error = await self._find_space_error()
         if error:
-            is_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
-            code = ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE
+            code = ErrorCode.DISK_FULL if is_disk_full_error(error) else ErrorCode.UNAVAILABLE
             raise ProblemError(code, self._describe_error(error))
         return absent
+
+    async def retry_failed_write(self, key: SegmentKey) -> str | None:
+        """Return why the upload segment `key` still refuses the record of its last failed write."""
+        if (request := self._failed_request) is None or request.key != key:
+            return None
+        error = await self._queue_write(request).error
+        return self._describe_error(error) if error else None
 
     async def read_available(
         self, request: ReadRequest, has_other_holder: bool
@@ -186,7 +196,7 @@ class SegmentDisk:
             # In the thread, because a stalled read outlives a caller that has timed out.
             self._read_start_times[token := object()] = start_time = time.monotonic()
             try:
-                records = self.store.read(key, digests)
+                records = self.store.read_unflushed(key, digests)
             finally:
                 del self._read_start_times[token]
             if key.kind == "uploads" and time.monotonic() - start_time > _SLOW_READ_SECONDS:
@@ -261,10 +271,16 @@ class SegmentDisk:
             if not isinstance(error, OSError):
                 log_failure(f"a write to {key.kind} {key.number} failed", error)
             self.failure = self._describe_error(error)
+            if key.kind == "uploads" and not (
+                self._failed_request and key < self._failed_request.key
+            ):
+                self._failed_request = StoreRequest(key, dict(itertools.islice(records.items(), 1)))
             return error
         finally:
             del self._write_start_times[key]
         self.failure = None
+        if self._failed_request and self._failed_request.key == key:
+            self._failed_request = None
         if key.kind == "uploads" and key not in self._unsaved_keys and self.store.is_index_due(key):
             self._unsaved_keys.add(key)
             spawn_task(self._save_index(key))

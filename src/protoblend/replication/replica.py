@@ -101,7 +101,9 @@ class Replica:
         """Return the newest intact checkpoint above `after_index`, if this disk is trusted."""
         if self._get_disk_id() is None:
             return None
-        search = spawn_task(self.disk.run_read(lambda: find_fallback_checkpoint(self.store)))
+        search = spawn_task(
+            self.disk.run_read(lambda: find_fallback_checkpoint(self.store, is_durable=False))
+        )
         try:
             # A large checkpoint on a slow disk may take longer, as long as reads return.
             while not (await asyncio.wait([search], timeout=READ_TIMEOUT_SECONDS))[0]:

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.protocol.rounds import DeltaBase
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.disk import (
@@ -73,6 +73,8 @@ class Replicator:
         self._list_live_nodes = list_live_nodes
         self._writer = QuorumWriter(replica.node_name, replica.store_records, self._send_records)
         self._source_loads = collections.defaultdict[str, SourceLoad](SourceLoad)
+        # The records of this node's newest checkpoint that no quorum has stored.
+        self._refused_checkpoint: tuple[SegmentKey, dict[bytes, bytes]] | None = None
 
     async def write(
         self,
@@ -96,13 +98,27 @@ class Replicator:
     ) -> bytes:
         """Write a manifest or checkpoint to a quorum, and return its root's digest."""
         splitter = PayloadSplitter()
-        for chunk in chunks:
-            for records in splitter.add_chunk(chunk):
+        try:
+            for chunk in chunks:
+                for records in splitter.add_chunk(chunk):
+                    await self.write(key, records, membership)
+                await asyncio.sleep(0)
+            for records in splitter.finish():
                 await self.write(key, records, membership)
-            await asyncio.sleep(0)
-        for records in splitter.finish():
-            await self.write(key, records, membership)
+        except ProblemError:
+            if key.kind == "checkpoint":
+                self._refused_checkpoint = key, records
+            raise
         return next(iter(records))
+
+    async def retry_refused_checkpoint(self, after_index: int, membership: Membership) -> None:
+        """Repeat the refused write of a checkpoint above `after_index`. Raises `ProblemError`.
+
+        That takes no further space, unlike a checkpoint of a later state.
+        """
+        if (refused := self._refused_checkpoint) and refused[0].number > after_index:
+            await self.write(*refused, membership)
+        self._refused_checkpoint = None
 
     async def read(
         self,

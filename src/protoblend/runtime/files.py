@@ -1,6 +1,7 @@
 """Atomic, durable file operations."""
 
 import ctypes
+import errno
 import fcntl
 import os
 import struct
@@ -17,6 +18,20 @@ _AT_FDCWD, _STATX_BTIME = -100, 0x800
 # Of Linux's `struct statx`: stx_mask, and the seconds and nanoseconds of stx_btime.
 _STATX = struct.Struct("I76xqI164x")
 _libc = ctypes.CDLL(None)
+
+
+def is_disk_full_error(error: BaseException) -> bool:
+    """Return whether `error` reports a lack of blocks or inodes."""
+    return isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def evict_page_cache(descriptor: int) -> None:
+    """Make the next reads reach the device, except for dirty pages.
+
+    A cached page hides damage on the device, and outlives a failed fsync that never stored it. A
+    range would not do, because Linux keeps the large pages that extend beyond it.
+    """
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def sync_path(path: Path) -> None:

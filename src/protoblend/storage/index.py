@@ -49,6 +49,8 @@ class SegmentIndex:
         self.saved_size_bytes = 0
         # False if the file may have been modified since some of these records were verified.
         self.is_verified = True
+        # False if some of these records may be in the page cache alone. It is then never saved.
+        self.is_durable = True
         # Whether the segment was found to hold every record that its round's receipts name.
         self.is_complete = False
         # The offsets of records that failed a read.

@@ -137,7 +137,7 @@ def find_newest_checkpoint(store: SegmentStore) -> tuple[int, bytes] | None:
 def has_payload(store: SegmentStore, key: SegmentKey, digest: bytes) -> bool:
     """Return whether the root with `digest` is intact, and its parts are indexed. Blocking."""
     with suppress_file_damage():
-        if (root := store.read(key, [digest]).get(digest)) is not None:
+        if (root := store.read_durable(key, [digest]).get(digest)) is not None:
             return not store.find_missing(key, list_part_digests(root))
     return False
 
@@ -152,30 +152,35 @@ def list_newest_checkpoint_numbers(store: SegmentStore, max_index: int) -> set[i
 
 
 def find_fallback_checkpoint(
-    store: SegmentStore, max_index: float = math.inf
+    store: SegmentStore, max_index: float = math.inf, *, is_durable: bool = True
 ) -> StoredCheckpoint | None:
     """Return the newest intact checkpoint that is sure to be a state of the log. Blocking.
 
     Nodes that found a cluster concurrently store different states at index 0, and only the digest
-    in the log selects one of them.
+    in the log selects one of them. Without `is_durable`, it may be in the page cache alone.
     """
-    checkpoints = _iterate_checkpoints(store, max_index)
+    checkpoints = _iterate_checkpoints(store, max_index, is_durable=is_durable)
     found = next(checkpoints, None)
     is_ambiguous = found and found.log_index == 0 and next(checkpoints, None)
     return None if is_ambiguous else found
 
 
-def iterate_stored_checkpoints(store: SegmentStore, index: int) -> Iterator[StoredCheckpoint]:
+def iterate_stored_checkpoints(
+    store: SegmentStore, index: int, *, is_durable: bool = True
+) -> Iterator[StoredCheckpoint]:
     """Yield the intact checkpoints at `index`. Blocking."""
     key = SegmentKey("checkpoint", index)
+    read = store.read_durable if is_durable else store.read_unflushed
     with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
         for digest in store.list_digests(key):
-            if (payload := read_stored_payload(store.read, key, digest)) is not None:
+            if (payload := read_stored_payload(read, key, digest)) is not None:
                 yield StoredCheckpoint(index, digest, payload)
 
 
-def _iterate_checkpoints(store: SegmentStore, max_index: float) -> Iterator[StoredCheckpoint]:
+def _iterate_checkpoints(
+    store: SegmentStore, max_index: float, *, is_durable: bool = True
+) -> Iterator[StoredCheckpoint]:
     """Yield the intact checkpoints up to `max_index`, newest first."""
     for index in reversed(store.list_numbers("checkpoint")):
         if index <= max_index:
-            yield from iterate_stored_checkpoints(store, index)
+            yield from iterate_stored_checkpoints(store, index, is_durable=is_durable)

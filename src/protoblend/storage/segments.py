@@ -18,7 +18,7 @@ from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, 
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 
-from protoblend.runtime.files import create_directory, sync_path, write_file
+from protoblend.runtime.files import create_directory, evict_page_cache, sync_path, write_file
 from protoblend.storage.blocks import DISK_BLOCK_SIZE_BYTES, append_parts
 from protoblend.storage.index import FileVersion, SegmentIndex, get_prefix
 from protoblend.storage.records import (
@@ -93,15 +93,6 @@ def _release_page_cache(descriptor: int, file_size_bytes: int) -> None:
         os.posix_fadvise(descriptor, 0, size_bytes, os.POSIX_FADV_DONTNEED)
 
 
-def _evict_page_cache(descriptor: int) -> None:
-    """Make the next reads reach the device.
-
-    A cached page hides damage on the device, and outlives a failed fsync that never stored it. A
-    range would not do, because Linux keeps the large pages that extend beyond it.
-    """
-    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-
-
 class SegmentStore:
     def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
         """A recovery's store `is_read_only`: its reads neither sync nor delete a file."""
@@ -125,17 +116,22 @@ class SegmentStore:
     def append(self, key: SegmentKey, records: Records) -> None:
         """Store `records` durably. Raises `OSError`.
 
-        A record that the file already holds is written again, because after a failed fsync the
-        page cache shows data that the disk lacks.
+        A retry takes no further space: a record that the device returns intact is not written
+        again, and a failed write is cut off.
         """
         with self._get_lock(key), self._get_path(key).open("a+b", buffering=0) as file:
             index = self._load_index(key, file.fileno())
+            records = self._remove_stored_records(key, index, file.fileno(), records)
             parts, locations = encode_records(records, index.version[1])
             try:
                 append_parts(file.fileno(), parts, index.version[1])
                 os.fdatasync(file.fileno())
                 if not index:
                     sync_path(self.directory)
+            except OSError:
+                with contextlib.suppress(OSError):
+                    file.truncate(index.version[1])
+                raise
             finally:
                 index.version = _get_file_version(os.fstat(file.fileno()))
             index.add_locations(locations)
@@ -143,6 +139,24 @@ class SegmentStore:
                 index.sort_rows()
             if key.kind == "uploads":
                 _release_page_cache(file.fileno(), index.version[1])
+
+    def _remove_stored_records(
+        self, key: SegmentKey, index: SegmentIndex, descriptor: int, records: Records
+    ) -> Records:
+        """Return those of `records` that the device lacks. `index` lists only fsynced records."""
+        prefixes = {d: prefix for d in records if index.find_location(prefix := get_prefix(d))}
+        if not prefixes:
+            return records
+        stored: set[bytes] = set()
+        # A copy that cannot be read does not count.
+        with contextlib.suppress(OSError):
+            evict_page_cache(descriptor)
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+            read = functools.partial(
+                read_records, descriptor, max_gap_size_bytes=_CONFIRMED_GAP_SIZE_BYTES
+            )
+            stored = {item[0] for item in self._iterate_records(key, read, index, prefixes, bytes)}
+        return {digest: payload for digest, payload in records.items() if digest not in stored}
 
     def read(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return those of `digests` that are intact."""
@@ -154,8 +168,8 @@ class SegmentStore:
                 records = self._iterate_records(key, read, index, prefixes, bytes)
                 return {digest: payload.tobytes() for digest, payload in records}
 
-            # Reads that waited for a stalled append would take every disk thread.
-            if lock.locked() and (index := self._indexes.get(key)):
+            # Reads that waited for a stalled append or flush would take every disk thread.
+            if (index := self._indexes.get(key)) and (lock.locked() or not index.is_durable):
                 records = read_payloads(index)
                 if len(records) == len(prefixes):
                     return records
@@ -164,12 +178,24 @@ class SegmentStore:
             return read_payloads(index)
         return {}
 
+    def read_durable(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+        """Like `read`, but only records that are fsynced."""
+        self.load_index(key)
+        return self.read(key, digests)
+
+    def read_unflushed(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+        """Like `read`, but a new process does not flush the file first, which may stall or fail."""
+        if key not in self._indexes:
+            with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
+                self._load_unflushed_index(key, file.fileno())
+        return self.read(key, digests)
+
     def request_records(
         self, key: SegmentKey, index: SegmentIndex, prefixes: Iterable[int]
     ) -> None:
         """Make the device read the records for `confirm_records`, and do not wait for it."""
         with self._get_path(key).open("rb", 0) as file, self._get_lock((key, "confirmation")):
-            _evict_page_cache(file.fileno())
+            evict_page_cache(file.fileno())
             request_locations(file.fileno(), filter(None, map(index.find_location, prefixes)))
 
     def confirm_records(
@@ -191,7 +217,7 @@ class SegmentStore:
                 # Another thread's eviction would discard the pages that this one has requested.
                 with self._get_lock((key, "confirmation")):
                     if not is_requested:
-                        _evict_page_cache(file.fileno())
+                        evict_page_cache(file.fileno())
                     return list(read_records(file.fileno(), locations, _CONFIRMED_GAP_SIZE_BYTES))
 
             expected = {prefix: prefix for prefix in prefixes}
@@ -258,7 +284,7 @@ class SegmentStore:
 
     def load_index(self, key: SegmentKey) -> SegmentIndex | None:
         """Return the index of the file as it is now, or None if the file is absent."""
-        if (index := self._indexes.get(key)) and index.version == self.get_version(key):
+        if (index := self.get_cached_index(key)) and index.version == self.get_version(key):
             return index
         try:
             with self._get_lock(key), self._get_path(key).open("rb", 0) as file:
@@ -273,7 +299,8 @@ class SegmentStore:
 
     def get_cached_index(self, key: SegmentKey) -> SegmentIndex | None:
         """Return an index that may be outdated. This method does not block."""
-        return self._indexes.get(key)
+        index = self._indexes.get(key)
+        return index if index is not None and index.is_durable else None
 
     def find_missing(self, key: SegmentKey, digests: Iterable[bytes]) -> set[bytes]:
         """Return those of `digests` that the index lacks."""
@@ -308,7 +335,7 @@ class SegmentStore:
         return index.is_complete and index.is_verified
 
     def is_index_due(self, key: SegmentKey) -> bool:
-        if (index := self._indexes.get(key)) is None:
+        if (index := self.get_cached_index(key)) is None:
             return False
         limit_bytes = max(_MIN_UNSAVED_SIZE_BYTES, _UNSAVED_SIZE_BYTES_PER_RECORD * len(index))
         return index.version[1] - index.saved_size_bytes > limit_bytes
@@ -428,8 +455,9 @@ class SegmentStore:
 
     def _load_index(self, key: SegmentKey, descriptor: int) -> SegmentIndex:
         version = _get_file_version(os.fstat(descriptor))
-        if (index := self._indexes.get(key)) is None:
-            index = self._read_saved_index(key, descriptor, version)
+        if (index := self.get_cached_index(key)) is None:
+            scan = functools.partial(self._scan_durably, descriptor, version[1])
+            index = self._read_saved_index(key, version, scan)
         if index is None or index.version != version:
             if not version[1] and not self._is_read_only:
                 # A new file can get the inode of a deleted one, whose index must not describe it.
@@ -438,10 +466,30 @@ class SegmentStore:
         self._cache_index(key, index)
         return index
 
+    def _load_unflushed_index(self, key: SegmentKey, descriptor: int) -> None:
+        """Cache an index for reads. `_load_index` replaces it if it may list unflushed records."""
+        with self._get_lock((key, "scan")):
+            if key in self._indexes:
+                return
+            version, is_durable = _get_file_version(os.fstat(descriptor)), True
+
+            def scan_file(offset: int) -> Locations:
+                nonlocal is_durable
+                is_durable = False
+                return scan_records(descriptor, version[1], offset, self._record_progress)
+
+            index = self._read_saved_index(key, version, scan_file)
+            if index is None or index.version != version:
+                index = SegmentIndex(version, scan_file(0))
+            index.is_durable = is_durable
+            with self._indexes_lock:
+                self._indexes.setdefault(key, index)
+                self._evict_indexes(key)
+
     def _read_saved_index(
-        self, key: SegmentKey, descriptor: int, version: FileVersion
+        self, key: SegmentKey, version: FileVersion, scan_file: Callable[[int], Locations]
     ) -> SegmentIndex | None:
-        """Return the saved index, with the records that were appended after it."""
+        """Return the saved index, with the records that `scan_file` finds from its end on."""
         path = self._get_index_path(key)
         try:
             if (index := SegmentIndex.decode(path.read_bytes())) is None:
@@ -450,7 +498,7 @@ class SegmentStore:
         except OSError:
             return None
         if index.version[0] == version[0] and index.version[1] < version[1]:
-            index.add_locations(self._scan_durably(descriptor, version[1], index.version[1]))
+            index.add_locations(scan_file(index.version[1]))
             index.version, index.is_verified = version, False
         return index
 
@@ -462,7 +510,7 @@ class SegmentStore:
             # A killed process may have left records in the page cache alone.
             os.fdatasync(descriptor)
             sync_path(self.directory)
-            _evict_page_cache(descriptor)
+            evict_page_cache(descriptor)
         return scan_records(descriptor, file_size_bytes, offset, self._record_progress)
 
     def _record_progress(self) -> None:

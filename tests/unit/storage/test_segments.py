@@ -2,6 +2,7 @@ import errno
 import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given, settings
@@ -196,3 +197,45 @@ def test_a_read_of_stored_records_does_not_wait_for_a_stalled_append(tmp_path, m
         monkeypatch.setattr(os, "fdatasync", read_during_flush)
         store.append(KEY, create_records(b"stalled"))
     assert results == [records]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_retry_stores_only_the_records_that_the_file_lacks(tmp_path, is_restarted):
+    store, records = SegmentStore(tmp_path), create_records(b"first", b"second")
+    store.append(KEY, create_records(b"first"))
+    for _ in range(3):
+        (SegmentStore(tmp_path) if is_restarted else store).append(KEY, records)
+    content = (tmp_path / "7.uploads").read_bytes()
+    assert (content.count(b"first"), content.count(b"second")) == (1, 1)
+
+
+def test_a_retry_replaces_a_record_that_is_damaged_on_the_device(tmp_path, monkeypatch):
+    hide_timestamps(monkeypatch)
+    store, records = SegmentStore(tmp_path), create_records(b"payload")
+    store.append(KEY, records)
+    damage_device(monkeypatch, tmp_path / "7.uploads", -1)
+    store.append(KEY, records)
+    assert SegmentStore(tmp_path).read(KEY, records) == records
+
+
+def test_failed_writes_take_no_space(tmp_path, monkeypatch):
+    store, path = SegmentStore(tmp_path), tmp_path / "7.uploads"
+    store.append(KEY, create_records(b"stored"))
+    content = path.read_bytes()
+    monkeypatch.setattr(os, "fdatasync", Mock(side_effect=OSError(errno.EIO, "failed")))
+    for _ in range(3):
+        with pytest.raises(OSError, match="failed"):
+            store.append(KEY, create_records(b"refused"))
+    assert path.read_bytes() == content
+
+
+def test_a_new_process_serves_records_without_a_flush_but_does_not_count_them(
+    tmp_path, monkeypatch
+):
+    SegmentStore(tmp_path).append(KEY, records := create_records(b"payload"))
+    store = SegmentStore(tmp_path)
+    monkeypatch.setattr(os, "fdatasync", Mock(side_effect=OSError(errno.EIO, "failed")))
+    assert store.read_unflushed(KEY, records) == records
+    for method in (store.read_durable, store.find_missing, store.append):
+        with pytest.raises(OSError, match="failed"):
+            method(KEY, records)

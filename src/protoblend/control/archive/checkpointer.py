@@ -135,6 +135,8 @@ class Checkpointer:
         previous = await log.get_checkpoint()
         if previous is None or self._follower.applied_index <= previous.log_index:
             return
+        membership = self._follower.state.membership
+        await self._replicator.retry_refused_checkpoint(previous.log_index, membership)
         epoch = self._follower.state.membership.epoch
         (index, digest), base = await self._store_state(
             _choose_checkpoint_base(self._follower.state)

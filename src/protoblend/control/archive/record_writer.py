@@ -24,6 +24,8 @@ _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
 _IDLE_SECONDS = 10.0
+# A small fleet would take years to fill a file, which would keep its expired receipts.
+_ROUNDS_PER_FILE = 16
 # Each attempt to write a base frame can append the whole state to a checkpoint's segment.
 _MIN_BASE_RETRY_SECONDS, _MAX_BASE_RETRY_SECONDS = 0.25, 8.0
 
@@ -43,6 +45,8 @@ class RecordWriter:
         self._is_damaged = False
         self._base_retry_seconds = _MIN_BASE_RETRY_SECONDS
         self._stored_published_index = 0
+        # The open round divided by `_ROUNDS_PER_FILE`, at the last rotation of the files.
+        self._rotation_number = 0
         self._files = RecordFiles(data_directory)
         self._record, self._signal = follower.record_log.record, follower.record_log.signal
         self._follower = follower
@@ -130,10 +134,17 @@ class RecordWriter:
                     await self._run(self._files.replace_frames, frame)
                     self._is_damaged = False
                 else:
+                    self._schedule_rotation()
                     await self._run(self._files.append_frame, frame)
                 self._stored_published_index = frame.published_index
                 record.set_durable(end)
                 self._signal.notify()
+
+    def _schedule_rotation(self) -> None:
+        state = self._follower.current_state
+        if state is not None and state.round // _ROUNDS_PER_FILE > self._rotation_number:
+            self._rotation_number = state.round // _ROUNDS_PER_FILE
+            self._files.is_rotation_due = True
 
     async def maintain_files(self) -> None:
         """Verify the files, which only a start reads otherwise, and delete the expired ones."""
@@ -141,11 +152,17 @@ class RecordWriter:
             return
         path = await asyncio.to_thread(self._files.find_damaged_file)
         if path is None:
+            await self._repair_position_files()
             await self._delete_expired_files()
         elif self.disk_id == disk_id:
             logger.error("%s is damaged; writing the commit record again from memory", path)
             self._is_damaged = True
             self._signal.notify()
+
+    async def _repair_position_files(self) -> None:
+        async with self._lock:
+            if self.disk_id and (path := await self._run(self._files.repair_position_files)):
+                logger.error("%s was damaged, and has been written again from memory", path)
 
     async def _delete_expired_files(self) -> None:
         """Other nodes may need what is in memory, and `recover` what follows a checkpoint."""

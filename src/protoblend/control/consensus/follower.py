@@ -141,6 +141,8 @@ class LogFollower:
         # Set once an entry has raised. It may be partly applied, so the state is not used again.
         self._apply_failure: str | None = None
         self._apply_lock = asyncio.Lock()
+        # Held while a checkpoint loads, so that no two copies of a large state do.
+        self._load_lock = asyncio.Lock()
         self._published_read = _SharedRead(self._apply_published_entries)
         self._confirmed_read = _SharedRead(self._apply_without_writes)
         self._outcomes: dict[bytes, list[Outcome]] = {}
@@ -296,8 +298,18 @@ class LogFollower:
                 if self.applied_index >= page.head_index:
                     self._require_consistent_state()
                     return True
-        except (UnavailableError, CompactedError, ContradictionError):
+        except CompactedError:
+            if log.offered_checkpoint is not None and not self._load_lock.locked():
+                spawn_task(self._load_offered_checkpoint(log.offered_checkpoint))
             return False
+        except (UnavailableError, ContradictionError):
+            return False
+
+    async def _load_offered_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Catch up past a compaction while etcd, which names the checkpoint otherwise, is down."""
+        async with self._load_lock:
+            if checkpoint.log_index > self.applied_index:
+                self._replace_state(checkpoint.log_index, await self._read_checkpoint(checkpoint))
 
     def _set_failure(self, failure: str) -> None:
         self.failure = failure
@@ -384,7 +396,8 @@ class LogFollower:
                     self.current_state, self.applied_index = None, 0
                     for listener in self.discard_listeners:
                         listener()
-            await self._load_checkpoint(start_index)
+            async with self._load_lock:
+                await self._load_checkpoint(start_index)
 
     async def _apply_pages(self) -> None:
         while True:
@@ -473,6 +486,9 @@ class LogFollower:
             index, state = found.log_index, await asyncio.to_thread(decode_state, found.payload)
             # No log entry records the initial checkpoint. Its replay lists any other recorded one.
             state.checkpoint_digests = state.checkpoint_digests or {index: found.digest}
+        self._replace_state(index, state)
+
+    def _replace_state(self, index: int, state: ClusterState) -> None:
         if self.current_state is None or index > self.applied_index:
             self.current_state, self.applied_index = state, index
             self._notify_round_change()

@@ -89,6 +89,8 @@ class RecordLog:
         self.is_active = False
         # The number of entries that etcd has placed where the record has another one.
         self.conflict_count = 0
+        # The checkpoint that a voter named at the last `CompactedError` of a read.
+        self.offered_checkpoint: Checkpoint | None = None
         self._own_address = own_address
         self._client = client
         self._list_aggregators = list_aggregators
@@ -204,7 +206,11 @@ class RecordLog:
             if record.durable_index >= min(common.log_index, record.chain.last_index):
                 break
             await self.signal.wait(deadline - time.monotonic())
-        return record.create_answer(request.message, common)
+        answer = record.create_answer(request.message, common)
+        if self._state is None or answer.start.log_index <= request.message.confirmed_index:
+            return answer
+        checkpoint = Checkpoint(*max(self._state.checkpoint_digests.items()))
+        return msgspec.structs.replace(answer, checkpoint=checkpoint)
 
     def _uses_record(self) -> bool:
         assert self._state is not None
@@ -277,6 +283,8 @@ class RecordLog:
             return LogPage(entries, last_index, last_index + (not is_complete))
         is_compacted = any(map(record.needs_checkpoint, answers))
         if is_compacted and time.monotonic() > exchange.start_time + _COMPACTION_DELAY_SECONDS:
+            checkpoints = (item.checkpoint for item in answers if item.disk_id in record.voters)
+            self.offered_checkpoint = max(filter(None, checkpoints), default=None)
             raise CompactedError
         return None
 

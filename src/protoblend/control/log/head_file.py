@@ -12,7 +12,7 @@ import struct
 import zlib
 from pathlib import Path
 
-from protoblend.runtime.files import write_file
+from protoblend.runtime.files import evict_page_cache, write_file
 
 _MAGIC = b"PBHEAD01"
 # The magic bytes, the index, and the CRC-32 of the index in decimal.
@@ -36,6 +36,17 @@ def read_head_index(path: Path, slot_index: int = 0) -> int:
     if not indexes:
         raise ValueError(f"{path} is damaged or unreadable")
     return max(indexes)
+
+
+def is_head_file_intact(path: Path, *indexes: int) -> bool:
+    """Return whether the device returns both copies of `indexes`."""
+    content = _encode_file(indexes)
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        # Only a clean page is evicted.
+        os.fdatasync(file.fileno())
+        evict_page_cache(file.fileno())
+        return file.read(len(content)) == content
+    return False
 
 
 def create_head_file(path: Path, *indexes: int) -> None:

@@ -35,6 +35,8 @@ class DiskStateRecorder:
         # None until the disk is read, and after it is found changed.
         self.status: DiskStatus | None = None
         self.loaded_time = 0.0
+        # Why the last `load_disk` failed, or None if it succeeded.
+        self.load_failure: str | None = None
         # True from the start of the etcd member until it stops.
         self.is_disk_trusted = False
         # True from the commit of an admission until the disk is read again.
@@ -113,6 +115,10 @@ class DiskStateRecorder:
         self.status, self.is_disk_trusted, self._is_admitted = None, False, False
 
     async def load_disk(self) -> None:
+        """Raises `OSError`. An approved disk stays approved then.
+
+        Its record in memory has every vote that it has cast, and a further vote needs an fsync.
+        """
         async with self._lock:
             self.distrust_disk()
             try:
@@ -125,16 +131,22 @@ class DiskStateRecorder:
                     status, reason = "lost", damage
                 elif status == "intact" and self._writer.is_copy:
                     status, reason = "copied", "the commit record was copied or restored"
+            except OSError as error:
+                self.load_failure = f"this node cannot use {self.disk.directory}: {error.strerror}"
+                raise
             except Exception:
                 self._writer.stop_voting()
                 raise
-            self.status, self.loaded_time = status, time.monotonic()
+            self.status, self.loaded_time, self.load_failure = status, time.monotonic(), None
             logger.info("disk status is %s: %s", self.status, reason)
 
     def _read_disk(self) -> tuple[DiskStatus, str]:
         status, reason = self.disk.load()
         if conflict := self.get_owner_conflict():
             status, reason = "lost", conflict
+        elif status == "lost" and self.is_disk_approved:
+            # Unreadable files count as lost only if the device works, so that it can rejoin.
+            self.disk.save(self.disk.record)
         self._has_started = self._founding.has_started()
         self._has_snapshot = self._founding.has_snapshot()
         self._founding_obstacle = self._founding.find_obstacle() if status == "new" else None

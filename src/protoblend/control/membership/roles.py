@@ -2,6 +2,7 @@
 
 import abc
 import asyncio
+import contextlib
 import time
 from collections.abc import Coroutine
 from typing import Any, NoReturn
@@ -49,10 +50,13 @@ from protoblend.control.state.initial_state import create_initial_state
 from protoblend.control.state.snapshots import iterate_state_chunks
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
+from protoblend.replication.disk import SegmentDisk
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.voters import Membership, Voter
+from protoblend.runtime.files import is_disk_full_error
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.segments import SegmentKey
+from protoblend.storage.uploads import get_upload_segment
 
 Loop = Coroutine[Any, Any, NoReturn]
 
@@ -87,6 +91,7 @@ class Role(abc.ABC):
         self._follower = follower
         self._replicator = replicator
         self._removals: RemovalMonitor | None = None
+        self._upload_failure: str | None = None
 
     @abc.abstractmethod
     async def start(self) -> list[Loop]:
@@ -158,6 +163,14 @@ class Role(abc.ABC):
     def _monitor_removals(self, members: EtcdMembers) -> Loop:
         self._removals = RemovalMonitor(self._follower, members, self.list_aggregators)
         return run_periodically(self._removals.confirm_removals, _RECONCILE_INTERVAL_SECONDS)
+
+    async def _check_upload_writes(self) -> None:
+        """The probe has its own files, so it misses a fault of the open round's segment."""
+        if (state := self._follower.current_state) is not None:
+            disk, key = self._replicator.replica.upload_disk, get_upload_segment(state.round)
+            # A missing storage process is reported by itself.
+            with contextlib.suppress(UnavailableError):
+                self._upload_failure = await disk.call(SegmentDisk.retry_failed_write, key)
 
     async def _allocate_reserve(self) -> None:
         await asyncio.to_thread(self._reserve.allocate_space)
@@ -235,7 +248,8 @@ class EmbeddedRole(Role):
         self._founding.record_start()
         return [
             run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS),
-            run_periodically(self._log.probe_writes, PROBE_INTERVAL_SECONDS),
+            run_periodically(self._probe_log, PROBE_INTERVAL_SECONDS),
+            run_periodically(self._check_upload_writes, PROBE_INTERVAL_SECONDS),
             run_periodically(self._allocate_reserve, _RESERVE_INTERVAL_SECONDS),
         ]
 
@@ -243,10 +257,15 @@ class EmbeddedRole(Role):
         return self.get_disk_failure() or self._log.write_failure
 
     def get_disk_failure(self) -> str | None:
-        return self._probe.get_failure()
+        return self._probe.get_failure() or self._upload_failure
 
     def get_disk_id(self) -> str | None:
         return _EMBEDDED_DISK_ID
+
+    async def _probe_log(self) -> None:
+        if self._log.write_failure is not None:
+            await asyncio.to_thread(self._reserve.release_space)
+        await self._log.probe_writes()
 
     async def _verify_log(self) -> None:
         """A lost or old log would reuse round numbers and accept revoked tokens."""
@@ -316,7 +335,12 @@ class AggregatorRole(Role):
 
     async def start(self) -> list[Loop]:
         self._recorder.etcd_program_version = find_etcd_program(self._bundle).version
-        await self._recorder.load_disk()
+        try:
+            await self._recorder.load_disk()
+        except OSError as error:
+            # The supervisor tries again.
+            if not is_disk_full_error(error):
+                raise
         return [
             run_periodically(self._recorder.save_progress, _PROGRESS_INTERVAL_SECONDS),
             run_periodically(self._writer.write_entries, 0),
@@ -340,12 +364,14 @@ class AggregatorRole(Role):
                 self._admission.has_quorum,
             ),
             run_periodically(self._probe.probe_disk, _FLUSH_INTERVAL_SECONDS),
+            run_periodically(self._check_upload_writes, PROBE_INTERVAL_SECONDS),
             run_periodically(self._allocate_reserve, _RESERVE_INTERVAL_SECONDS),
         ]
 
     def get_commit_failure(self) -> str | None:
         return (
             self.get_disk_failure()
+            or self._recorder.load_failure
             or self._supervisor.waiting_reason
             or self._writer.failure
             or self._monitor.get_failure()
@@ -357,7 +383,7 @@ class AggregatorRole(Role):
         return not self._supervisor.is_member_verified
 
     def get_disk_failure(self) -> str | None:
-        return self._probe.get_failure()
+        return self._probe.get_failure() or self._upload_failure
 
     def get_disk_id(self) -> str | None:
         return self._recorder.get_disk_id()
@@ -366,7 +392,7 @@ class AggregatorRole(Role):
         """An approved disk serves without its etcd member, as a worker does."""
         state, reason = self._follower.current_state, self._recorder.find_fork(_FORK_CHECK_SECONDS)
         if reason is None and not self._recorder.is_disk_approved:
-            reason = self._supervisor.waiting_reason
+            reason = self._recorder.load_failure or self._supervisor.waiting_reason
         if reason is not None or state is None:
             return reason
         voter = state.membership.voters.get(self._name)

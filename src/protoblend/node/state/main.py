@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn
 
@@ -20,7 +21,7 @@ from protoblend.node.state.pid_file import PidFile
 from protoblend.node.state.servers import start_servers
 from protoblend.node.state.wiring import create_node
 from protoblend.replication.http_client import HttpClient
-from protoblend.runtime.files import create_directory
+from protoblend.runtime.files import create_directory, is_disk_full_error
 from protoblend.runtime.tasks import log_loop_error, run_periodically
 from protoblend.serving.http.listen_address import resolve_listen_host
 from protoblend.serving.ipc.garbage import (
@@ -30,11 +31,15 @@ from protoblend.serving.ipc.garbage import (
 )
 from protoblend.serving.ipc.process import configure_process
 from protoblend.storage.key_pairs import finish_installation
+from protoblend.storage.segments import SEGMENT_DIRECTORY
 
 logger = logging.getLogger(__name__)
 
 _MAINTENANCE_INTERVAL_SECONDS = 2.0
 _FINAL_SAVE_TIMEOUT_SECONDS = 2.0
+# A stalled disk blocks a thread for each loop that writes. On a machine with few cores, Python's
+# default would leave none to decode a checkpoint or a manifest.
+_THREAD_COUNT = 32
 
 
 def run_node(directory: Path) -> NoReturn:
@@ -49,16 +54,32 @@ def run_node(directory: Path) -> NoReturn:
     os._exit(0)
 
 
+async def _lock_data_directory(directory: Path) -> PidFile:
+    """Wait while an emptied disk has no space for its first files."""
+    pid_file, is_logged = PidFile(directory / PID_FILE), False
+    while True:
+        try:
+            create_directory(directory / SEGMENT_DIRECTORY)
+            await pid_file.acquire()
+            return pid_file
+        except OSError as error:
+            if not is_disk_full_error(error):
+                raise
+            if not is_logged:
+                logger.warning("waiting for space in %s: %s", directory, error.strerror)
+            is_logged = True
+        await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
+
+
 async def _serve_node(bundle: NodeBundle) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
+    pid_file = await _lock_data_directory(bundle.data_directory)
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
     asyncio.get_running_loop().set_exception_handler(log_loop_error)
     finish_installation(bundle)
     tls = NodeTls(bundle)
-    create_directory(bundle.data_directory)
-    pid_file = PidFile(bundle.data_directory / PID_FILE)
-    await pid_file.acquire()
     DiskReserve(bundle.data_directory, bundle.config.min_free_disk_bytes).release_space()
 
     async def reload_certificates() -> None:

@@ -1,5 +1,8 @@
 """One script for each race of sealing, checkpointing and compaction."""
 
+import errno
+from unittest.mock import patch
+
 import pytest
 
 from protoblend.control.archive import checkpointer
@@ -163,3 +166,23 @@ async def test_a_round_that_cannot_be_sealed_holds_up_no_other_work(cluster, mon
         await cluster.nodes["a"].checkpointer.maintain_log()
     assert cluster.nodes["a"].follower.state.unsealed_rounds.keys() - {3} == {1}
     assert cluster.log.checkpoint.log_index > 0
+
+
+async def test_retries_without_a_quorum_do_not_fill_the_healthy_disk(cluster):
+    async def measure_after_retry():
+        await cluster.commit_uploads(["s3"], "a")
+        with pytest.raises(ProblemError, match="No space"):
+            await node.checkpointer.maintain_log()
+        paths = (path for path in node.directory.iterdir() if path.suffix != ".uploads")
+        return {path.name: path.stat().st_size for path in paths}
+
+    await create_unsealed_round(cluster)
+    node, error = cluster.nodes["a"], OSError(errno.ENOSPC, "No space")
+    with (
+        patch.object(cluster.nodes["b"].store, "append", side_effect=error),
+        patch.object(cluster.nodes["c"].store, "append", side_effect=error),
+    ):
+        assert await measure_after_retry() == await measure_after_retry()
+    await node.checkpointer.maintain_log()
+    assert cluster.log.checkpoint.log_index == node.follower.applied_index - 1
+    await assert_restart_is_current(cluster)

@@ -16,6 +16,7 @@ from protoblend.control.log.interface import LogPage
 from protoblend.control.log.record.files import RecordFiles
 from protoblend.control.state import commands
 from protoblend.control.state.initial_state import create_initial_state
+from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.admin import NodeAddress, Versions
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import RoundSettings
@@ -332,3 +333,34 @@ async def test_a_node_gets_a_missed_close_without_etcd_below_level_5(create_netw
     network.etcd.entries, network.silent_names = None, ""
     assert await follower.confirm_state()
     assert follower.state.round == 2
+
+
+async def test_old_entries_leave_the_files_of_a_small_fleet(create_network, tmp_path):
+    network = await create_network()
+    follower, writer = network.followers["a"], network.writers["a"]
+    network.silent_names = "c"
+    for round_number in range(1, 20):
+        await follower.submit(create_close(round_number))
+    follower.state.checkpoint_digests = {follower.applied_index: b""}
+    follower.log.set_state(follower.applied_index, follower.state)
+    writer._replica.archived_index = await writer._store_checkpoint()
+    await writer.maintain_files()
+    content = b"".join(path.read_bytes() for path in (tmp_path / "a/commit-record").iterdir())
+    assert [network.etcd.entries[index] in content for index in (0, -1)] == [False, True]
+    assert RecordFiles(tmp_path / "a").load().durable_index == 19
+
+
+async def test_a_node_catches_up_past_a_compaction_without_etcd(create_network):
+    network = await create_network()
+    source, follower = network.followers["a"], network.followers["c"]
+    network.silent_names = "c"
+    await source.submit(create_close())
+    follower._replicator.read_payload = AsyncMock(return_value=encode_state(source.state))
+    for other in map(network.followers.get, "ab"):
+        await other.read_to_head()
+        other.state.checkpoint_digests = {1: b"digest"}
+        other.log.set_state(1, other.state)
+    network.etcd.entries = None
+    await wait_until(follower.confirm_state, 10)
+    assert follower.state.round == 2
+    follower._replicator.read_payload.assert_awaited_once_with(("checkpoint", 1), b"digest")

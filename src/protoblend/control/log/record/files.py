@@ -20,10 +20,22 @@ from typing import NamedTuple
 
 import msgspec
 
-from protoblend.control.log.head_file import create_head_file, read_head_index, write_head_file
+from protoblend.control.log.head_file import (
+    create_head_file,
+    is_head_file_intact,
+    read_head_index,
+    write_head_file,
+)
 from protoblend.control.log.record import end_file
 from protoblend.control.log.record.chain import NULL_POSITION, Chain, Frame, apply_frame
-from protoblend.runtime.files import create_directory, is_path_present, sync_path, write_file
+from protoblend.runtime.files import (
+    create_directory,
+    evict_page_cache,
+    is_disk_full_error,
+    is_path_present,
+    sync_path,
+    write_file,
+)
 
 RECORD_DIRECTORY, HEAD_FILE = "commit-record", "commit-record.head"
 _ENTRIES_SUFFIX = ".entries"
@@ -83,6 +95,8 @@ class RecordFiles:
         # The frames at `location` that are not known to be fsynced, and the checksum after them.
         self._pending, self._checksum = b"", 0
         self._inode = 0
+        # Whether the next frame should start a file, so that the earlier ones can expire.
+        self.is_rotation_due = False
         # By file number, the size and the CRC-32 of its fsynced part.
         self._extents: dict[int, tuple[int, int]] = {}
 
@@ -155,19 +169,29 @@ class RecordFiles:
             create_directory(self._directory)
             create_head_file(self._head_path, 0, 1)
             self._create_file(1)
-        number, offset = divmod(self.location, _LOCATIONS_PER_FILE)
-        # On a full disk, the newest file has the only reserved space.
-        if (
-            offset >= _FILE_SIZE_BYTES
-            and shutil.disk_usage(self._directory).free > _FILE_SIZE_BYTES
-        ):
-            self._create_file(number := number + 1)
+        if self.is_rotation_due or self.location % _LOCATIONS_PER_FILE >= _FILE_SIZE_BYTES:
+            self._rotate_file()
+        number = self.location // _LOCATIONS_PER_FILE
         body = msgspec.msgpack.encode(frame)
         self._checksum = zlib.crc32(body, self._checksum)
         self._pending = _FRAME_HEADER.pack(len(body), self._checksum) + body
         if self._start_indexes[number] is None:
             self._start_indexes[number] = frame.start.log_index
         self._flush_frames()
+
+    def _rotate_file(self) -> None:
+        """Start the next file, unless the disk is full: the newest has the only reserved space."""
+        number, offset = divmod(self.location, _LOCATIONS_PER_FILE)
+        # After a failed attempt, the next file may exist, and the earlier one must then not grow.
+        next_path = self._get_path(number + 1)
+        has_space = shutil.disk_usage(self._directory).free > _FILE_SIZE_BYTES
+        try:
+            if (has_space and offset > len(_MAGIC)) or is_path_present(next_path):
+                self._create_file(number + 1)
+        except OSError as error:
+            if not is_disk_full_error(error) or is_path_present(next_path):
+                raise
+        self.is_rotation_due = False
 
     def replace_frames(self, frame: Frame) -> None:
         """Store the base frame `frame` in a new file, and delete every earlier file."""
@@ -200,12 +224,29 @@ class RecordFiles:
             end_file.rename_end_file(self._directory, location)
 
     def find_damaged_file(self) -> Path | None:
-        """Return a file whose fsynced part has changed. Another thread may append meanwhile."""
-        for number, (size_bytes, checksum) in self._extents.copy().items():
+        """Return a file whose fsynced part differs on the device. Another thread may append."""
+        extents = self._extents.copy()
+        for number, (size_bytes, checksum) in extents.items():
             with contextlib.suppress(OSError), self._get_path(number).open("rb") as file:
-                if zlib.crc32(file.read(size_bytes)) == checksum:
+                evict_page_cache(file.fileno())
+                # Only the newest file may continue after its frames.
+                content = file.read(size_bytes if number == max(extents) else size_bytes + 1)
+                if zlib.crc32(content) == checksum:
                     continue
             return self._get_path(number)
+        return None
+
+    def repair_position_files(self) -> Path | None:
+        """Write the head and the end file again if they differ. Return the first that did."""
+        if not self.location:
+            return None
+        indexes = self.location, min(self._start_indexes)
+        if not is_head_file_intact(self._head_path, *indexes):
+            write_head_file(self._head_path, *indexes)
+            return self._head_path
+        if end_file.is_end_file_copied(self._directory, self.location):
+            self.renew_end_file()
+            return self._directory
         return None
 
     def is_unchanged(self) -> bool:

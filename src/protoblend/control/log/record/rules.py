@@ -19,6 +19,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 
 import msgspec
 
+from protoblend.control.log.interface import Checkpoint
 from protoblend.control.log.record.chain import EMPTY_ENTRY, NULL_POSITION, Chain, Frame, Position
 from protoblend.replication.voters import get_majority_size
 
@@ -48,6 +49,8 @@ class RecordMessage(msgspec.Struct, frozen=True, kw_only=True):
     max_vote_index: int
     # The sender has counted toward the publication of no later entry that needs one.
     max_publication_index: int
+    # The sender's newest, in an answer that lacks requested entries. 0.4.0 omits and ignores it.
+    checkpoint: Checkpoint | None = None
 
 
 class CommitRecord:

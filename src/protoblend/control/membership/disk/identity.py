@@ -27,8 +27,8 @@ from protoblend.control.membership.disk.reserve import write_reserved_file
 from protoblend.control.membership.disk.sentinels import (
     SENTINEL_PREFIX,
     Sentinel,
-    create_sentinel,
     has_sentinel_inode,
+    renew_sentinel,
     verify_sentinel,
 )
 from protoblend.protocol.admin import NodeAddress
@@ -221,14 +221,14 @@ class Disk:
         )
         member = _MemberFile(
             progress=progress,
-            sentinel=create_sentinel(self.member_directory)
+            sentinel=renew_sentinel(self.member_directory, previous.sentinel if previous else None)
             if renew_sentinels or previous is None
             else previous.sentinel,
             wal_position=self._advance_wal_position(),
         )
         self._write_content(self.member_directory, member)
         self._member_file = member
-        sentinel = create_sentinel(self.directory)
+        sentinel = renew_sentinel(self.directory, self.record.sentinel)
         self.save(
             msgspec.structs.replace(record, phase="active", progress=progress, sentinel=sentinel)
         )

@@ -1,10 +1,14 @@
 """Tests whether the data directory can store an upload, also while no upload arrives."""
 
 import asyncio
+import contextlib
 import os
 import shutil
+import tempfile
 import time
 from pathlib import Path
+
+from protoblend.storage.segments import SEGMENT_DIRECTORY
 
 PROBE_INTERVAL_SECONDS = 1.0
 _PROBE_FILE = "probe"
@@ -49,9 +53,17 @@ class DiskProbe:
                 self._flush_file(descriptor)
             finally:
                 os.close(descriptor)
+            self._create_file()
         except OSError as error:
             return f"this node cannot write to its data directory: {error.strerror}"
         return None
+
+    def _create_file(self) -> None:
+        """Each round's segment needs a new inode and new blocks. This file has no name."""
+        directory = self._directory / SEGMENT_DIRECTORY
+        # The repairer creates a missing directory again.
+        with contextlib.suppress(FileNotFoundError), tempfile.TemporaryFile(dir=directory) as file:
+            os.write(file.fileno(), b"\0")
 
     def _flush_file(self, descriptor: int) -> None:
         start_time = self._flush_start_time = time.monotonic()

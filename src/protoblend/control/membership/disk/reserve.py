@@ -6,16 +6,17 @@ less in reserve, so it is ignored. See journal/bugs/bug-full-disks-stop-blends.m
 
 import contextlib
 import ctypes
-import errno
 import os
 import shutil
 from pathlib import Path
 
-from protoblend.runtime.files import sync_path, write_file
+from protoblend.runtime.files import is_disk_full_error, sync_path, write_file
 
 _RESERVE_FILE = "reserve"
-# etcd allocates its write-ahead log in advance, but its database is a sparse file.
-_ETCD_DATABASE_FILE = "etcd/member/snap/db"
+# etcd allocates its write-ahead log in advance, but its database is a sparse file. SQLite allocates
+# nothing, and its write-ahead log grows while its database cannot. That database must not be opened
+# here, because closing any descriptor of a file releases the process's locks on it.
+_DATABASE_FILES = "etcd/member/snap/db", "commit-log.sqlite-wal"
 _FALLOC_FL_KEEP_SIZE = 1
 _STAT_BLOCK_SIZE_BYTES = 512
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
@@ -27,7 +28,7 @@ def write_reserved_file(path: Path, content: bytes) -> None:
     try:
         write_file(path, content)
     except OSError as error:
-        is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+        is_full = is_disk_full_error(error)
         if not (is_full and spare_path.exists() and _exchange_file(spare_path, path, content)):
             raise
     with contextlib.suppress(OSError):
@@ -60,12 +61,14 @@ class DiskReserve:
 
     def allocate_space(self) -> None:
         """Call this periodically. It never leaves fewer than `min_free_bytes` free."""
-        for allocate in (self._allocate_database_blocks, self._resize_reserve_file):
+        for name in _DATABASE_FILES:
             with contextlib.suppress(OSError):
-                allocate()
+                self._allocate_database_blocks(self._directory / name)
+        with contextlib.suppress(OSError):
+            self._resize_reserve_file()
 
     def release_space(self) -> None:
-        """Call this before the log starts, which creates files.
+        """Call this before the log starts, which creates files, and after it has failed a write.
 
         An earlier release would give the space to the program that is filling the disk.
         """
@@ -74,9 +77,8 @@ class DiskReserve:
                 path = self._directory / _RESERVE_FILE
                 os.truncate(path, max(path.stat().st_size - missing_bytes, 0))
 
-    def _allocate_database_blocks(self) -> None:
+    def _allocate_database_blocks(self, path: Path) -> None:
         """Fill the file's holes, and add blocks beyond its end. Its size and content stay."""
-        path = self._directory / _ETCD_DATABASE_FILE
         status = path.stat()
         size_bytes = status.st_size + self._database_margin_bytes
         if self._should_allocate(size_bytes - status.st_blocks * _STAT_BLOCK_SIZE_BYTES):

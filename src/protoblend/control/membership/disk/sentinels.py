@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from protoblend.runtime.files import read_birth_time_ns, sync_path
+from protoblend.runtime.files import is_disk_full_error, read_birth_time_ns, sync_path
 
 SENTINEL_PREFIX = "mark-"
 # The creation of a file sets its birth time, mtime and ctime within this period.
@@ -29,6 +29,16 @@ def create_sentinel(directory: Path) -> Sentinel:
     status = path.stat()
     sync_path(path)
     return Sentinel(path.name, status.st_ino, status.st_ctime_ns)
+
+
+def renew_sentinel(directory: Path, previous: Sentinel | None) -> Sentinel:
+    """Return a new sentinel, or a valid `previous` if the disk has no space for another file."""
+    try:
+        return create_sentinel(directory)
+    except OSError as error:
+        if previous and is_disk_full_error(error) and verify_sentinel(directory, previous):
+            return previous
+        raise
 
 
 def has_sentinel_inode(directory: Path, sentinel: Sentinel | None) -> bool:

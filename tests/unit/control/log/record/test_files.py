@@ -11,6 +11,7 @@ import pytest
 from protoblend.control.log.record import files as files_module
 from protoblend.control.log.record.chain import Chain, Frame, Position
 from protoblend.control.log.record.files import HEAD_FILE, RECORD_DIRECTORY, RecordFiles
+from tests.support.devices import damage_device
 
 
 class Writer:
@@ -215,3 +216,48 @@ def test_the_failure_of_any_write_or_flush_loses_no_entry(tmp_path, monkeypatch,
         if next(counter) <= failing_count:
             break
     assert failing_count > 20
+
+
+def test_damage_below_the_page_cache_is_found(writer, monkeypatch):
+    writer.write_entries(b"entry")
+    assert writer.files.find_damaged_file() is None
+    damage_device(monkeypatch, writer.get_path(), 20)
+    assert writer.files.find_damaged_file() == writer.get_path()
+
+
+def test_bytes_after_the_frames_of_an_earlier_file_are_damage(writer):
+    writer.write_entries(bytes(1000))
+    writer.write_entries(b"entry")
+    assert writer.files.find_damaged_file() is None
+    with writer.get_path().open("ab") as file:
+        file.write(b"\0")
+    assert writer.files.find_damaged_file() == writer.get_path()
+
+
+@pytest.mark.parametrize("damage", ["truncated", "deleted", "one copy on the device", "end file"])
+def test_the_head_and_the_end_file_are_repaired_in_use(writer, monkeypatch, damage):
+    writer.write_entries(b"entry")
+    path = writer.directory / HEAD_FILE
+    content = path.read_bytes()
+    assert writer.files.repair_position_files() is None
+    if damage == "truncated":
+        os.truncate(path, 0)
+    elif damage == "deleted":
+        path.unlink()
+    elif damage == "end file":
+        next(writer.directory.glob(f"{RECORD_DIRECTORY}/*.end")).unlink()
+    else:
+        damage_device(monkeypatch, path, -1)
+    assert writer.files.repair_position_files() is not None
+    stored = RecordFiles(writer.directory).load()
+    assert (stored.damage, stored.is_copy, path.read_bytes()) == (None, False, content)
+
+
+def test_the_newest_file_continues_without_a_free_inode(writer, monkeypatch):
+    writer.write_entries(bytes(1000))
+    with monkeypatch.context() as patch:
+        patch.setattr(files_module, "write_file", Mock(side_effect=OSError(errno.ENOSPC, "")))
+        writer.write_entries(b"a")
+        assert load_entries(writer.directory) == ([bytes(1000), b"a"], 12)
+    writer.write_entries(b"b")
+    assert (load_entries(writer.directory)[1], writer.get_path(2).exists()) == (13, True)

@@ -169,3 +169,16 @@ def test_an_unreadable_file_leads_to_a_rejoin(disk, monkeypatch, name):
 
     monkeypatch.setattr(Path, "open", open_file)
     assert load_status(disk.directory) == "lost"
+
+
+def test_the_counter_advances_while_no_file_can_be_created(disk, monkeypatch):
+    def open_existing_file(path, flags, *arguments, open_file=os.open, **options):
+        if flags & os.O_CREAT and not os.path.exists(path):
+            raise OSError(errno.ENOSPC, "no free inode")
+        return open_file(path, flags, *arguments, **options)
+
+    monkeypatch.setattr(os, "open", open_existing_file)
+    monkeypatch.setattr(Path, "write_bytes", lambda path, content: path.touch())
+    counter = disk.record.progress.counter
+    disk.advance(disk.record, renew_sentinels=True)
+    assert (disk.load()[0], disk.record.progress.counter) == ("intact", counter + 1)

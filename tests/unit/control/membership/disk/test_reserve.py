@@ -1,5 +1,6 @@
 """The space that an aggregator holds for its commit log."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -8,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from protoblend.control.etcd.empty_wal import create_empty_wal
+from protoblend.control.log.sqlite_log import SqliteLog
 from protoblend.control.membership.disk.identity import Disk
 from protoblend.control.membership.disk.reserve import DiskReserve
 
@@ -52,3 +54,10 @@ def test_the_guard_records_a_start_without_free_space(tmp_path, monkeypatch):
     for counter in range(1, 5):
         assert (disk.load()[0], disk.record.progress.counter) == ("intact", counter)
         disk.advance(disk.record, renew_sentinels=True)
+
+
+def test_the_write_ahead_log_of_one_node_gains_blocks(tmp_path):
+    with contextlib.closing(SqliteLog(tmp_path / "commit-log.sqlite", "cluster")):
+        DiskReserve(tmp_path, MIN_FREE_BYTES).allocate_space()
+        status = (tmp_path / "commit-log.sqlite-wal").stat()
+    assert 512 * status.st_blocks >= status.st_size + MIN_FREE_BYTES // 16
