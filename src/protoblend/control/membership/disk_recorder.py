@@ -35,6 +35,8 @@ class DiskStateRecorder:
         # None until the disk is read, and after it is found changed.
         self.status: DiskStatus | None = None
         self.loaded_time = 0.0
+        # The monotonic time of the last `verify_writable`, which precedes each start of the member.
+        self.member_start_time = -math.inf
         # Why the last `load_disk` failed, or None if it succeeded.
         self.load_failure: str | None = None
         # True from the start of the etcd member until it stops.
@@ -167,6 +169,7 @@ class DiskStateRecorder:
             self.status, self._is_admitted = "lost", progress is not None
 
     async def verify_writable(self) -> None:
+        self.member_start_time = time.monotonic()
         async with self._lock:
             if await asyncio.to_thread(self.disk.is_unchanged):
                 await asyncio.to_thread(self.disk.save, self.disk.record)

@@ -72,6 +72,8 @@ _RECONCILE_INTERVAL_SECONDS = 0.5
 _START_RECORD_INTERVAL_SECONDS = 0.1
 _ALARM_INTERVAL_SECONDS = 1.0
 _RESERVE_INTERVAL_SECONDS = 1.0
+# For this long after the start of an etcd member, a full disk gets reserved space at this interval.
+_MEMBER_START_SECONDS, _RELEASE_INTERVAL_SECONDS = 3.0, 0.005
 _VERSION_INTERVAL_SECONDS = 5.0
 _RECORD_MAINTENANCE_INTERVAL_SECONDS = 10.0
 
@@ -346,7 +348,10 @@ class AggregatorRole(Role):
             run_periodically(self._writer.write_entries, 0),
             run_periodically(self._writer.maintain_files, _RECORD_MAINTENANCE_INTERVAL_SECONDS),
             run_periodically(self._level_4_writer.write_entries, LEVEL_4_WRITE_INTERVAL_SECONDS),
-            run_periodically(self._supervise_member, _SUPERVISION_INTERVAL_SECONDS),
+            run_periodically(self._supervisor.supervise_member, _SUPERVISION_INTERVAL_SECONDS),
+            run_periodically(
+                self._release_reserve, _RELEASE_INTERVAL_SECONDS, self._is_member_starting
+            ),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
             self._monitor_removals(self._members),
             run_periodically(
@@ -426,9 +431,12 @@ class AggregatorRole(Role):
             return False
         return await self._comparator.ignores_leader(leader)
 
-    async def _supervise_member(self) -> None:
-        await asyncio.to_thread(self._reserve.release_space)
-        await self._supervisor.supervise_member()
+    def _is_member_starting(self) -> bool:
+        is_recent = time.monotonic() < self._recorder.member_start_time + _MEMBER_START_SECONDS
+        return is_recent and not self._supervisor.is_member_verified
+
+    async def _release_reserve(self) -> None:
+        await asyncio.to_thread(self._reserve.release_for_member)
 
     def _is_start_unrecorded(self) -> bool:
         return not self._is_start_recorded and self._follower.current_state is not None

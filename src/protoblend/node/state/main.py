@@ -80,7 +80,8 @@ async def _serve_node(bundle: NodeBundle) -> None:
     asyncio.get_running_loop().set_exception_handler(log_loop_error)
     finish_installation(bundle)
     tls = NodeTls(bundle)
-    DiskReserve(bundle.data_directory, bundle.config.min_free_disk_bytes).release_space()
+    if bundle.config.commit_log != "etcd":
+        DiskReserve(bundle.data_directory, bundle.config.min_free_disk_bytes).release_space()
 
     async def reload_certificates() -> None:
         # Not in a thread: a handshake fails if its context changes meanwhile.

@@ -12,7 +12,11 @@ from pathlib import Path
 
 from protoblend.runtime.files import is_disk_full_error, sync_path, write_file
 
-_RESERVE_FILE = "reserve"
+_RESERVE_FILE, _INODE_DIRECTORY = "reserve", "reserve-inodes"
+_RESERVED_INODE_COUNT = 64
+# XFS reserves blocks for each new file, even an empty one.
+_MEMBER_START_SIZE_BYTES = 1 << 20
+_NEXT_WAL_PATTERN = "etcd/member/wal/*.tmp"
 # etcd allocates its write-ahead log in advance, but its database is a sparse file. SQLite allocates
 # nothing, and its write-ahead log grows while its database cannot. That database must not be opened
 # here, because closing any descriptor of a file releases the process's locks on it.
@@ -64,18 +68,50 @@ class DiskReserve:
         for name in _DATABASE_FILES:
             with contextlib.suppress(OSError):
                 self._allocate_database_blocks(self._directory / name)
-        with contextlib.suppress(OSError):
-            self._resize_reserve_file()
+        for allocate in (self._resize_reserve_file, self._allocate_inodes):
+            with contextlib.suppress(OSError):
+                allocate()
 
     def release_space(self) -> None:
-        """Call this before the log starts, which creates files, and after it has failed a write.
+        """Call this before SQLite's log starts, which creates files, and after a failed write.
 
         An earlier release would give the space to the program that is filling the disk.
         """
+        self._release_blocks(self._file_size_bytes // 2)
+
+    def release_for_member(self) -> None:
+        """Call this repeatedly while etcd starts, which needs a few free blocks and inodes.
+
+        Another program may take them at any time, so each call releases little.
+        """
         with contextlib.suppress(OSError):
-            if (missing_bytes := self._file_size_bytes // 2 - self._get_free_bytes()) > 0:
+            is_whole = (self._directory / _RESERVE_FILE).stat().st_size == self._file_size_bytes
+            next_wal_paths = self._directory.glob(_NEXT_WAL_PATTERN)
+            if is_whole and not any(path.stat().st_blocks for path in next_wal_paths):
+                self.release_space()
+        self._release_blocks(_MEMBER_START_SIZE_BYTES)
+        with contextlib.suppress(OSError):
+            if not self._has_free_inodes(1):
+                for path in [*(self._directory / _INODE_DIRECTORY).iterdir()][:1]:
+                    path.unlink()
+
+    def _release_blocks(self, free_bytes: int) -> None:
+        """Shorten the reserve file until `free_bytes` are free."""
+        with contextlib.suppress(OSError):
+            if (missing_bytes := free_bytes - self._get_free_bytes()) > 0:
                 path = self._directory / _RESERVE_FILE
                 os.truncate(path, max(path.stat().st_size - missing_bytes, 0))
+
+    def _allocate_inodes(self) -> None:
+        if self._should_allocate(1) and self._has_free_inodes(2 * _RESERVED_INODE_COUNT):
+            (directory := self._directory / _INODE_DIRECTORY).mkdir(0o700, exist_ok=True)
+            for name in set(map(str, range(_RESERVED_INODE_COUNT))) - set(os.listdir(directory)):
+                (directory / name).touch(0o600)
+
+    def _has_free_inodes(self, inode_count: int) -> bool:
+        status = os.statvfs(self._directory)
+        # A file system without a limit reports 0 for both.
+        return not status.f_files or status.f_favail >= inode_count
 
     def _allocate_database_blocks(self, path: Path) -> None:
         """Fill the file's holes, and add blocks beyond its end. Its size and content stay."""

@@ -61,3 +61,23 @@ def test_the_write_ahead_log_of_one_node_gains_blocks(tmp_path):
         DiskReserve(tmp_path, MIN_FREE_BYTES).allocate_space()
         status = (tmp_path / "commit-log.sqlite-wal").stat()
     assert 512 * status.st_blocks >= status.st_size + MIN_FREE_BYTES // 16
+
+
+@pytest.mark.parametrize(
+    ("next_wal", "expected_mib"), [(b"allocated", [8, 7, 6]), (b"", [8, 3, 2])]
+)
+def test_a_starting_member_gets_the_reserve_in_small_parts(
+    tmp_path, usage, monkeypatch, next_wal, expected_mib
+):
+    status = SimpleNamespace(f_files=1000, f_favail=500)
+    monkeypatch.setattr(os, "statvfs", lambda path: status)
+    (path := tmp_path / "etcd/member/wal/0.tmp").parent.mkdir(parents=True)
+    path.write_bytes(next_wal)
+    reserve, sizes_mib, inode_counts = DiskReserve(tmp_path, 32 << 20), [], []
+    for _ in range(3):
+        reserve.allocate_space()
+        reserve.release_for_member()
+        usage.free = status.f_favail = 0
+        sizes_mib.append((tmp_path / "reserve").stat().st_size >> 20)
+        inode_counts.append(len(os.listdir(tmp_path / "reserve-inodes")))
+    assert (sizes_mib, inode_counts) == (expected_mib, [64, 63, 62])
