@@ -39,6 +39,8 @@ Without the noise, twelve generated cases and six of Wi-CaL gave exactly the err
 
 ## Imported labels
 
+[Statements](label-statements.md) have replaced this table.
+
 An import appends the entries that change its source's labels, with a rank. Taking a label back is an
 entry too. A row's label is its highest-ranked source's, and the samples are the join of that with the
 recorded rows, at most 15 for each label and hour. A repeated import appends nothing.

@@ -173,6 +173,7 @@ def create_site_backup_target():
     with tempfile.TemporaryDirectory() as directory, SiteStore(Path(directory, "state")) as store:
         store.set_encoder(create_encoder(3))
         store.model.add_samples(np.eye(3), [0, 1, 2])
+        label_import.import_labels(store, create_periods([0, 60, 3600], [3, 4, 5], None, 900, "a"))
         store.set_outbox(Outbox(pending=store.model.build_upload()))
         store.save()
         backups.write_backup(store.directory, path := Path(directory, "backup"))

@@ -283,9 +283,10 @@ class _Editor:
         )
         is_learned = (logged_labels == new["label"]) | (logged_labels >= MIN_UNKNOWN_LABEL)
         equal_rows = defaultdict[int, list[Sample]](list)
-        for sample in self._samples.values() if is_coarse.any() else ():
+        digests = set(new["digest"][is_coarse].tolist())
+        for sample in self._samples.values() if digests else ():
             # An identifier names another measurement than a coarse row without one.
-            if compute_member_keys(sample.key, sample.digest) == sample.key:
+            if sample.digest in digests and not (sample.key ^ sample.digest) & ~NARROW_TIME_MASK:
                 equal_rows[sample.digest].append(sample)
         # Corrections go first, so that no new sample evicts one under its old label.
         is_new = ~is_learned & (new["label"] != NO_LABEL)
