@@ -31,6 +31,7 @@ STATEMENT_DTYPE = np.dtype([("start", "<f8"), ("end", "<f8"), *_VALUE_FIELDS])
 _NO_STATEMENTS = np.empty(0, STATEMENT_DTYPE)
 # A new version of a shorter import may have only its first time in common with the previous one.
 _MIN_LONG_IMPORT_SIZE = 10
+_MAX_RANK = 1 << 30
 
 # An array of `STATEMENT_DTYPE`. Its periods are disjoint and ascending, and exclude their ends.
 Statements = NDArray[np.void]
@@ -107,6 +108,76 @@ class LabelTable:
         A repeated label keeps its rank, unless it has no source or replaces its source's labels.
         `week_start` limits `replaces_source`. Raises `ValueError`.
         """
+        values = self._compute_values(labels, week_start, requested_starts)
+        table = self._set_values(labels.source, *values)
+        if labels.source is not None and labels.periods:
+            span = labels.periods[0][0], labels.periods[-1][1]
+            table = replace(table, latest_spans={**self.latest_spans, labels.source: span})
+        return table
+
+    def list_imports(self, min_rank: int, times: Floats) -> Iterator[LabelPeriods]:
+        """Yield imports that repeat the statements from `min_rank` on, and those for `times`."""
+        imports = []
+        for source, items in self.statements.items():
+            has_time = times.searchsorted(items["start"]) < times.searchsorted(items["end"])
+            items = items[(has_time | (items["rank"] >= min_rank)) & (items["label"] >= 0)]
+            imports += [(source, items[items["rank"] == rank]) for rank in np.unique(items["rank"])]
+        for source, items in sorted(imports, key=lambda pair: pair[1]["rank"][0]):
+            periods, labels = items[["start", "end"]].tolist(), items["label"].tolist()
+            yield LabelPeriods(periods, labels, source, clears_gaps=False)
+
+    def add_direct_labels(self, times: Floats, labels: ArrayLike) -> Self:
+        """State the labels that `add_samples` has given to the rows at the ascending `times`."""
+        statements = np.zeros(len(times), STATEMENT_DTYPE)
+        statements["start"], statements["end"] = times, np.nextafter(times, np.inf)
+        statements["label"], statements["rank"] = labels, self.max_rank + 1
+        return self.overwrite_statements(None, [statements])
+
+    def overwrite_statements(self, source: str | None, layers: Iterable[Statements]) -> Self:
+        """Give `source` the statements of each of `layers` in turn. Raises `ValueError`."""
+        layers = [self.statements.get(source, _NO_STATEMENTS), *layers]
+        bounds = _list_bounds(layers)
+        values = _find_values(_NO_STATEMENTS, bounds)
+        for layer in filter(len, layers):
+            if not UNKNOWN_LABEL <= layer["label"].min() <= layer["label"].max() < CLASS_COUNT:
+                raise ValueError(f"source {source!r} has stated an invalid label")
+            if layer["rank"].max() > _MAX_RANK:
+                raise ValueError(f"source {source!r} has a rank above {_MAX_RANK}")
+            span = _find_span(layer, bounds)
+            indices = _find_statements(layer, bounds[span])
+            values[span][indices >= 0] = layer[_VALUE_NAMES][indices[indices >= 0]]
+        return self._set_values(source, bounds, values)
+
+    def select_periods(self, periods: Floats) -> Self:
+        """Forget what was stated about all other times. The last of `periods` has no end."""
+        table = self
+        for source, statements in self.statements.items():
+            if (find_periods(periods, statements["start"][:1]) == len(periods) - 1).all():
+                continue
+            bounds = _list_bounds([statements], periods)
+            values = _find_values(statements, bounds)
+            values[find_periods(periods, bounds) < 0] = NO_LABEL, 0, False, False
+            table = table._set_values(source, bounds, values)
+        spans = {name: span for name, span in self.latest_spans.items() if name in table.statements}
+        return replace(table, latest_spans=spans)
+
+    def convert_times(self, convert: Callable[[Floats], Floats]) -> Self:
+        """Return the table in which each bound is replaced by its result of `convert`."""
+        table = replace(self, statements={}, latest_spans={})
+        for source, statements in self.statements.items():
+            items = statements.copy()
+            items["start"], items["end"] = convert(items["start"]), convert(items["end"])
+            # The period of a single row must stay longer than 0.
+            is_point = statements["end"] == np.nextafter(statements["start"], np.inf)
+            items["end"][is_point] = np.nextafter(items["start"][is_point], np.inf)
+            table = table.overwrite_statements(source, [items[items["start"].argsort()]])
+        spans = {name: convert(np.array(span)).tolist() for name, span in self.latest_spans.items()}
+        return replace(table, latest_spans={name: tuple(span) for name, span in spans.items()})
+
+    def _compute_values(
+        self, labels: LabelPeriods, week_start: float, requested_starts: Sequence[float]
+    ) -> tuple[Floats, StatedValues]:
+        """Return what the source of `labels` states after them, as the input of `_set_values`."""
         source, periods = labels.source, convert_periods(labels.periods)
         is_answer = _find_answers(periods, () if labels.has_open_ends else requested_starts)
         if 2 * is_answer.sum() >= len(periods) > 0:
@@ -143,68 +214,7 @@ class LabelTable:
         new["is_answer"] |= is_repeat & old["is_answer"]
         is_kept = ~is_labelled & ~(is_cleared & (source is not None))
         new[is_kept] = old[is_kept]
-        table = self._set_values(source, bounds, new)
-        if source is not None and len(periods):
-            span = float(periods[0, 0]), float(periods[-1, 1])
-            table = replace(table, latest_spans={**self.latest_spans, source: span})
-        return table
-
-    def list_imports(self, min_rank: int, times: Floats) -> Iterator[LabelPeriods]:
-        """Yield imports that repeat the statements from `min_rank` on, and those for `times`."""
-        imports = []
-        for source, items in self.statements.items():
-            has_time = times.searchsorted(items["start"]) < times.searchsorted(items["end"])
-            items = items[(has_time | (items["rank"] >= min_rank)) & (items["label"] >= 0)]
-            imports += [(source, items[items["rank"] == rank]) for rank in np.unique(items["rank"])]
-        for source, items in sorted(imports, key=lambda pair: pair[1]["rank"][0]):
-            periods, labels = items[["start", "end"]].tolist(), items["label"].tolist()
-            yield LabelPeriods(periods, labels, source, clears_gaps=False)
-
-    def add_direct_labels(self, times: Floats, labels: ArrayLike) -> Self:
-        """State the labels that `add_samples` has given to the rows at the ascending `times`."""
-        statements = np.zeros(len(times), STATEMENT_DTYPE)
-        statements["start"], statements["end"] = times, np.nextafter(times, np.inf)
-        statements["label"], statements["rank"] = labels, self.max_rank + 1
-        return self.overwrite_statements(None, [statements])
-
-    def overwrite_statements(self, source: str | None, layers: Iterable[Statements]) -> Self:
-        """Give `source` the statements of each of `layers` in turn. Raises `ValueError`."""
-        layers = [self.statements.get(source, _NO_STATEMENTS), *layers]
-        bounds = _list_bounds(layers)
-        values = _find_values(_NO_STATEMENTS, bounds)
-        for layer in filter(len, layers):
-            if not UNKNOWN_LABEL <= layer["label"].min() <= layer["label"].max() < CLASS_COUNT:
-                raise ValueError(f"source {source!r} has stated an invalid label")
-            span = _find_span(layer, bounds)
-            indices = _find_statements(layer, bounds[span])
-            values[span][indices >= 0] = layer[_VALUE_NAMES][indices[indices >= 0]]
-        return self._set_values(source, bounds, values)
-
-    def select_periods(self, periods: Floats) -> Self:
-        """Forget what was stated about all other times. The last of `periods` has no end."""
-        table = self
-        for source, statements in self.statements.items():
-            if (find_periods(periods, statements["start"][:1]) == len(periods) - 1).all():
-                continue
-            bounds = _list_bounds([statements], periods)
-            values = _find_values(statements, bounds)
-            values[find_periods(periods, bounds) < 0] = NO_LABEL, 0, False, False
-            table = table._set_values(source, bounds, values)
-        spans = {name: span for name, span in self.latest_spans.items() if name in table.statements}
-        return replace(table, latest_spans=spans)
-
-    def convert_times(self, convert: Callable[[Floats], Floats]) -> Self:
-        """Return the table in which each bound is replaced by its result of `convert`."""
-        table = replace(self, statements={}, latest_spans={})
-        for source, statements in self.statements.items():
-            items = statements.copy()
-            items["start"], items["end"] = convert(items["start"]), convert(items["end"])
-            # The period of a single row must stay longer than 0.
-            is_point = statements["end"] == np.nextafter(statements["start"], np.inf)
-            items["end"][is_point] = np.nextafter(items["start"][is_point], np.inf)
-            table = table.overwrite_statements(source, [items[items["start"].argsort()]])
-        spans = {name: convert(np.array(span)).tolist() for name, span in self.latest_spans.items()}
-        return replace(table, latest_spans={name: tuple(span) for name, span in spans.items()})
+        return bounds, new
 
     def _set_values(self, source: str | None, bounds: Floats, values: StatedValues) -> Self:
         """Each of `values` holds until the next of `bounds`. The last one is no statement."""
