@@ -39,8 +39,10 @@ def _is_running_node(pid: int, config: NodeConfig) -> bool:
     with contextlib.suppress(OSError):
         for argument in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1:-1]:
             # Both links lead into the mount namespace of the process.
-            base = "root" if argument.startswith(b"/") else "cwd"
-            path = Path(f"/proc/{pid}/{base}/{os.fsdecode(argument)}", NODE_CONFIG_FILE)
+            base = f"/proc/{pid}/{'root' if argument.startswith(b'/') else 'cwd'}"
+            # Following them needs more rights than a signal does.
+            base = base if os.path.exists(base) else ""
+            path = Path(f"{base}/{os.fsdecode(argument)}", NODE_CONFIG_FILE)
             with contextlib.suppress(ConfigError):
                 other = load_toml(path, NodeConfig)
                 return (other.cluster_id, other.node.name) == (config.cluster_id, config.node.name)

@@ -256,9 +256,9 @@ def _describe_credentials(later: "LaterRegistry") -> list[str]:
     tokens = later.registry.join_tokens.values()
     if token_ids := [item.token_id for item in tokens if item.use_count < item.max_use_count]:
         warnings.append(
-            f"Later joins with the join tokens {', '.join(token_ids)} are lost, and do not count "
-            "as uses. Such a device joins again by itself if its join token is still valid. "
-            "Otherwise give it another from `protoblend sites join-token create`."
+            f"Later joins with the join tokens {', '.join(token_ids)} may be lost, and then do "
+            "not count as uses. Such a device joins again by itself if its join token is still "
+            "valid. Otherwise give it another from `protoblend sites join-token create`."
         )
     return [f"Sites, operators and tokens are from {source}.", *later.differences, *warnings]
 

@@ -145,7 +145,7 @@ class JoinRoutes:
         # Sites without operators would count as sites of feature level 1.
         await self._issuer.initialize_operators(request[context.OPERATOR].token)
         summary = await self._committer.commit_change(request[context.CHANGE], prepare_change)
-        await context.confirm_revocation(self._follower, self._checkpointer)
+        await context.confirm_addition(self._follower, self._checkpointer)
         return context.create_response(request, summary)
 
     @Operation(

@@ -131,6 +131,8 @@ def unite_withdrawals(
         other = source.registry
         withdrawn = find_withdrawn_tokens(base, other)
         _withdraw_tokens(registry, withdrawn)
+        registry.merge_withdrawn_joins(other)
+        registry.change_hashes = registry.change_hashes.compute_union(other.change_hashes)
         registry.applied_entry_digests.update(list_unapplied_removals(other, base))
         outdated = _find_outdated_tokens(other, registries, find_withdrawn_tokens)
         hashes |= dict.fromkeys(list_token_hashes(base, withdrawn))
@@ -201,6 +203,7 @@ def _is_included(registry: Registry, base: Registry) -> bool:
 
 def _withdraw_tokens(registry: Registry, holders: TokenHolders) -> None:
     """`replace_admin_token` withdraws the token of `admin`, which must remain an operator."""
+    registry.withdrawn_joins += registry.encode_joins(holders.site_ids)
     for site_id in holders.site_ids:
         registry.sites[site_id] = replace(registry.sites[site_id], revoked=True, verifier=b"")
     for name in holders.operator_names - {ADMIN_NAME}:

@@ -13,6 +13,11 @@ from protoblend.protocol.rounds import (
 _NO_PREFIXES = np.empty(0, np.uint64)
 
 
+def get_prefixes(manifest: Manifest) -> NDArray[np.uint64]:
+    """Return the first 8 bytes of each receipt's digest."""
+    return np.frombuffer(manifest.digests, np.uint64)[:: DIGEST_SIZE_BYTES // 8]
+
+
 class ListedPayloads:
     """A reference can name a payload that the manifest of its own round does not.
 
@@ -21,7 +26,7 @@ class ListedPayloads:
 
     def __init__(self, oldest_payload_round: int) -> None:
         self._oldest_payload_round = oldest_payload_round
-        # By payload round, the first 8 bytes of the digests.
+        # By payload round.
         self._prefixes: dict[int, NDArray[np.uint64]] = {}
 
     def add_manifest(self, manifest: Manifest) -> list[PayloadKey]:
@@ -35,7 +40,7 @@ class ListedPayloads:
             for key, item in self._prefixes.items()
             if number - key <= MAX_PAYLOAD_AGE_ROUNDS
         }
-        prefixes = np.frombuffer(manifest.digests, np.uint64)[:: DIGEST_SIZE_BYTES // 8]
+        prefixes = get_prefixes(manifest)
         ages = np.frombuffer(manifest.payload_ages or bytes(manifest.upload_count), np.uint8)
         keys: list[PayloadKey] = []
         for age in np.unique(ages).tolist():

@@ -12,17 +12,16 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
 from msgspec.structs import replace
 
 from protoblend.admin.backup import lineage
 from protoblend.admin.backup.histories import History
 from protoblend.admin.backup.key_history import read_key_history
 from protoblend.admin.backup.later_registry import LaterRegistry
-from protoblend.admin.backup.listed_payloads import ListedPayloads
 from protoblend.admin.backup.old_nodes import update_old_nodes
 from protoblend.admin.backup.restored_admin import replace_admin_token
 from protoblend.admin.backup.restored_bundles import write_restored_bundles
+from protoblend.admin.backup.round_checks import check_rounds
 from protoblend.admin.backup.state_rules import adopt_later_state, merge_key_records
 from protoblend.admin.backup.withdrawn_tokens import TokenHolders
 from protoblend.admin.client.saved_registry import save_registry
@@ -34,12 +33,9 @@ from protoblend.control.state.commands import AuditRecord, CloseRound, RecordAud
 from protoblend.control.state.initial_state import choose_first_round, reserve_first_round
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.snapshots import encode_state
-from protoblend.protocol.rounds import Manifest, PayloadKey
 from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.runtime.files import sync_path
-from protoblend.storage.parts import read_stored_payload
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
-from protoblend.storage.uploads import get_upload_segment, split_by_segment
 
 # Payloads by digest, and the segment that they belong to.
 RecordBatch = tuple[SegmentKey, Mapping[bytes, bytes]]
@@ -128,7 +124,7 @@ def create_restored_cluster(
         # The old cluster may have closed it with more uploads, so no blend of it is served.
         closed_at = min(time.time(), state.open_round.record.closes_at)
         state.apply(CloseRound(round=state.round, closed_at=closed_at, is_scheduled=False))
-    last_expired_round, incomplete_rounds = _check_rounds(state, stores[0])
+    last_expired_round, incomplete_rounds = check_rounds(state, stores[0])
     reserve_first_round(
         state, choose_first_round(later.highest_round, source.saved_at, time.time())
     )
@@ -193,49 +189,6 @@ def _publish_directory(
         with contextlib.suppress(OSError):
             lineage.record_successor(directory, own_link)
     return notes
-
-
-def _check_rounds(state: ClusterState, store: SegmentStore) -> tuple[int | None, list[int]]:
-    """Move retention past the oldest rounds while `store` holds none of their uploads.
-
-    Return the last of them, and the later rounds that lack a record. Those stay in `state`, for
-    their intact records.
-    """
-    last_expired_round, incomplete_rounds, has_payloads = None, [], False
-    # Until a round lacks a record, the payloads that later rounds refer to need no second check.
-    is_complete = True
-    listed_payloads = ListedPayloads(oldest_payload_round := state.oldest_payload_round)
-    for number, closed_round in state.list_stored_rounds():
-        manifest = _load_manifest(state, store, number, closed_round.manifest_digest)
-        is_intact = manifest is not None
-        if number >= oldest_payload_round:
-            has_payloads = has_payloads or bool(store.load_index(get_upload_segment(number)))
-            if manifest is not None:
-                keys = listed_payloads.add_manifest(manifest)
-                is_intact = _has_payloads(
-                    store, keys if is_complete else list(manifest.iterate_payload_keys())
-                )
-            is_complete &= is_intact
-        is_retained = number >= state.oldest_upload_round
-        if is_retained and closed_round.upload_count and not has_payloads:
-            last_expired_round, state.oldest_upload_round = number, number + 1
-        elif not is_intact and (is_retained or (not manifest and number in state.closed_rounds)):
-            incomplete_rounds.append(number)
-    return last_expired_round, incomplete_rounds
-
-
-def _load_manifest(
-    state: ClusterState, store: SegmentStore, number: int, digest: bytes | None
-) -> Manifest | None:
-    if digest is None:
-        return state.unsealed_rounds[number].build_manifest()
-    payload = read_stored_payload(store.read, SegmentKey("manifest", number), digest)
-    return None if payload is None else msgspec.msgpack.decode(payload, type=Manifest)
-
-
-def _has_payloads(store: SegmentStore, keys: list[PayloadKey]) -> bool:
-    groups = split_by_segment(keys, len(keys))
-    return not any(store.find_missing(key, digests) for key, digests in groups)
 
 
 def _require_stopped_nodes(old_cluster: Cluster) -> None:

@@ -282,14 +282,22 @@ async def replace_node(client: AdminClient, name: str) -> None:
     LocalCluster(cluster.directory).stop([name])
     data_directory = load_node_bundle(cluster.get_bundle_directory(name)).data_directory
     # The old data may hold one of only two copies of an upload until the node has caught up.
-    old_directory = Path(tempfile.mkdtemp(prefix=_REPLACED_PREFIX, dir=data_directory.parent))
     if data_directory.exists():
-        data_directory.rename(old_directory / data_directory.name)
+        _move_contents_aside(data_directory)
     await start_local_node(client, name)
-    # Also those of interrupted runs. Other nodes' data directories may have the same parent.
-    for path in data_directory.parent.glob(f"{_REPLACED_PREFIX}*"):
-        if {child.name for child in path.iterdir()} <= {data_directory.name}:
-            shutil.rmtree(path)
+    # Also those of interrupted runs.
+    for path in data_directory.glob(f"{_REPLACED_PREFIX}*"):
+        shutil.rmtree(path)
+
+
+def _move_contents_aside(data_directory: Path) -> None:
+    """The directory itself stays, because it may be a mount point or a link to another disk."""
+    old_directory = Path(tempfile.mkdtemp(prefix=_REPLACED_PREFIX, dir=data_directory))
+    paths = [path for path in data_directory.iterdir() if path.name != "lost+found"]
+    # After an interruption, the node must not find etcd's votes without the other files.
+    for path in sorted(paths, key=lambda path: path.name != "etcd"):
+        if not path.name.startswith(_REPLACED_PREFIX):
+            path.rename(old_directory / path.name)
 
 
 def _is_voter(status: ClusterStatus, name: str) -> bool:

@@ -43,12 +43,17 @@ class UploadLister:
                 cache = self._cache = payload_rounds, await self._find_references(payload_rounds)
             digests_by_round, is_exhaustive = cache[1]
             return ExpectedUploads(list(digests_by_round.get(payload_round, ())), is_exhaustive)
+        closed, digests = self._follower.state.get_stored_round(payload_round), None
         with contextlib.suppress(LostRecordsError):
             receipts = await _load_receipts(self._follower, self._archive, payload_round)
             digests = await asyncio.to_thread(receipts.list_stored_digests) if receipts else []
-            return ExpectedUploads(digests, is_exhaustive=True)
+            if not (closed and closed.has_unlisted_payloads):
+                return ExpectedUploads(digests, is_exhaustive=True)
         references = await self._find_references(range(payload_round, payload_round + 1))
-        return ExpectedUploads(list(references.digests[payload_round]), is_exhaustive=False)
+        return ExpectedUploads(
+            list(references.digests[payload_round].union(digests or ())),
+            is_exhaustive=digests is not None and references.is_exhaustive,
+        )
 
     async def _find_references(self, payload_rounds: range) -> _References:
         """Return the payloads of `payload_rounds` to which the receipts of later rounds refer."""

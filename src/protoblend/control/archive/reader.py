@@ -1,7 +1,8 @@
 """Reads committed records, and tells records that are unreachable from records that are lost.
 
-A record is lost if this node and every aggregator have read their disks and lack it. That is
-decided again for each read, so a copy that reappears is used.
+A record is lost if this node and every aggregator have read their disks and lack it, or if the
+restore that created the cluster lacked it. That is decided again for each read, so a copy that
+reappears is used.
 """
 
 import asyncio
@@ -116,14 +117,20 @@ class RecordReader:
         """Write committed records to a quorum again. Raises `ProblemError`."""
         await self._replicator.write(key, records, self._follower.state.membership)
 
-    async def is_lost(self, error: MissingRecordsError) -> bool:
-        voters = (await self._follower.synchronize()).membership.voters
-        return voters.keys() - {self._replicator.replica.node_name} <= error.answered_names
+    async def is_lost(self, key: SegmentKey, error: MissingRecordsError) -> bool:
+        state = await self._follower.synchronize()
+        other_names = state.membership.voters.keys() - {self._replicator.replica.node_name}
+        if other_names <= error.answered_names:
+            return True
+        closed = state.get_stored_round(key.number)
+        prefixes = np.frombuffer(b"".join(digest[:8] for digest in error.digests), np.uint64)
+        lost = np.frombuffer(closed.lost_prefixes if closed else b"", np.uint64)
+        return bool(len(lost) and np.isin(prefixes, lost).all())
 
     async def _classify_failure(self, key: SegmentKey, read: Awaitable[_Result]) -> _Result:
         try:
             return await read
         except MissingRecordsError as error:
-            if await self.is_lost(error):
+            if await self.is_lost(key, error):
                 raise LostRecordsError(key, error.digests) from None
             raise

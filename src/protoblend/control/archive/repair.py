@@ -375,7 +375,7 @@ class Repairer:
         self._replica.incomplete_keys.add(key)
         # A node that has already reported their absence need not answer again.
         is_known = error.digests <= self._lost_digests.get(key, set())
-        if not is_known and not await self._reader.is_lost(error):
+        if not is_known and not await self._reader.is_lost(key, error):
             raise error
         self._lost_digests.setdefault(key, set()).update(error.digests)
         if key not in self.lost_segments:

@@ -62,6 +62,10 @@ class ClosedRound(msgspec.Struct, kw_only=True):
     # Level 3: the base, if the manifest is a delta, and the highest age of a payload in rounds.
     manifest_base: DeltaBase | None = None
     max_payload_age: int = 0
+    # Level 6, set by a restore. The first 8 bytes of the digest of each record that it lacked in
+    # this round's segments, and whether later rounds name a payload that the manifest does not.
+    lost_prefixes: bytes = b""
+    has_unlisted_payloads: bool = False
 
 
 class ClusterState(Registry, kw_only=True):

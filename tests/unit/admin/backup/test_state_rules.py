@@ -9,6 +9,8 @@ from protoblend.admin.client.saved_registry import SavedRegistry, save_registry
 from protoblend.control.state import commands
 from protoblend.control.state.key_record import KeyRecord
 from protoblend.control.state.machine import ClusterState
+from protoblend.control.state.registry import DEVICE_KEY_INDEX
+from protoblend.control.state.sites import SiteRecord
 from protoblend.control.state.snapshots import encode_state
 
 
@@ -84,3 +86,22 @@ def test_the_keys_of_a_linked_cluster_are_merged(machine, prod):
         cluster.apply_command(commands.RecordKeys, "secrets rotate nodes", **keys)
     record = machine.restore_backup(backup, successor, "host").state.key_record
     assert record.replaced_fingerprints == record.withdrawn_fingerprints == ("a" * 64, "b" * 64)
+
+
+@pytest.mark.parametrize("successor_level", [5, commands.FEATURE_LEVEL])
+def test_a_linked_clusters_withdrawn_joins_and_change_ids_are_merged(
+    machine, prod, successor_level
+):
+    """Below level 6, only the restore itself records the join that it withdraws."""
+    prod.state.sites["device"] = SiteRecord(7, verifier=bytes(16), key_index=DEVICE_KEY_INDEX)
+    prod.close_round()
+    backup = prod.create_backup()
+    successor = machine.restore_backup(backup, prod, "host")
+    successor.state.feature_level = successor_level
+    successor.apply_command(
+        commands.DeleteSites, "sites delete", "device", site_ids=["device"], change_id="1"
+    )
+    state = machine.restore_backup(backup, prod, "host").state
+    assert not state.has_token("device")
+    assert state.list_withdrawn_generations("device") == [7]
+    assert state.has_applied_change("1") or successor_level == 5

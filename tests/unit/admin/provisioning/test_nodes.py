@@ -156,3 +156,15 @@ async def test_a_removal_fails_only_if_another_removal_cancels_it(monkeypatch, i
     else:
         await nodes._remove_voter(AsyncMock(), "c")
     assert poll_status.await_count == (2 if is_cancelled else 3)
+
+
+async def test_a_replaced_node_stays_on_its_linked_disk(tmp_path, monkeypatch):
+    client = SimpleNamespace(cluster=create_cluster(tmp_path, [None] * 3))
+    (disk := tmp_path / "disk").mkdir()
+    (disk / "1.uploads").touch()
+    (tmp_path / "node1/data").symlink_to(disk)
+    monkeypatch.setattr(nodes, "require_quorum_without", AsyncMock())
+    monkeypatch.setattr(nodes, "start_local_node", AsyncMock())
+    await nodes.replace_node(client, "node1")
+    assert (tmp_path / "node1/data").resolve() == disk
+    assert not any(disk.iterdir())

@@ -9,7 +9,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from protoblend.admin.backup.download import RoundDownload
-from protoblend.admin.backup.restoration import _check_rounds
+from protoblend.admin.backup.round_checks import check_rounds
 from protoblend.control.state.commands import ChangeSettings
 from protoblend.protocol.rounds import ROUNDS_PER_DELTA_BASE
 from protoblend.protocol.uploads import create_upload
@@ -68,4 +68,4 @@ async def test_a_backup_has_the_payload_whose_manifest_is_deleted(cluster):
         (name,) = (name for name in archive.namelist() if "/1.uploads/" in name)
         assert CONTENT.payload in archive.read(name)
     assert (download.lost_rounds, download.lost_uploads) == ([], {})
-    assert _check_rounds(node.follower.state, node.store) == (None, [])
+    assert check_rounds(node.follower.state, node.store) == (None, [])
