@@ -69,7 +69,7 @@ class _Link:
         # Those of the current step.
         self.packets: list[Packet] = []
         self.activity, self.idle_step_count = 0.0, 0
-        self.history = collections.deque[Bins | None](maxlen=stillness.HISTORY_STEP_COUNT)
+        self._history = collections.deque[dict[int, Bins]](maxlen=stillness.HISTORY_STEP_COUNT)
         self._window = collections.deque([_Step({}, {})] * WINDOW_STEP_COUNT, WINDOW_STEP_COUNT)
         self._tracker = SourceTracker()
         # The window's sources. The selected one comes first, and then the busiest.
@@ -86,8 +86,7 @@ class _Link:
             step.packet_counts[None] = len(streams.times) - sum(step.packet_counts.values())
         self._window.append(step)
         self._rank_sources()
-        bins = step.bins.get(self._sources[0]) if self._sources else None
-        self.history.append(bins and stillness.coarsen_bins(bins))
+        self._history.append({key: stillness.coarsen_bins(x) for key, x in step.bins.items()})
         self.idle_step_count = 0 if self.packets else self.idle_step_count + 1
         self.packets = []
 
@@ -98,6 +97,12 @@ class _Link:
             if bins and len(features := compute_features(bins)):
                 return features
         return []
+
+    def compute_still_score(self) -> float | None:
+        if len(self._history) < stillness.HISTORY_STEP_COUNT or not self._sources:
+            return None
+        history = binning.join_bins([step.get(self._sources[0]) for step in self._history])
+        return stillness.compute_still_score(history) if history else None
 
     def _rank_sources(self) -> None:
         counts = collections.defaultdict[int | None, float](float)
@@ -228,9 +233,7 @@ class CsiExtractor:
         if self._step_count < WINDOW_STEP_COUNT:
             return None
         if not self._step_count % WINDOW_STEP_COUNT:
-            is_full = len(busiest.history) == stillness.HISTORY_STEP_COUNT
-            history = binning.join_bins(busiest.history) if is_full else None
-            self._still_score = stillness.compute_still_score(history) if history else None
+            self._still_score = busiest.compute_still_score()
         if not streams:
             return CsiRow(self._step_time, None, has_mixed_sources=busiest.has_mixed_sources)
         return CsiRow(self._step_time, combine_streams(np.array(streams)), self._still_score)

@@ -30,6 +30,7 @@ _MAX_EXTRAPOLATION = 4
 _MAX_ACCELERATION = 4
 # An outlier's radius exceeds this multiple of those of a packet shortly before it, and after it.
 _MAX_OUTLIER_RATIO, _OUTLIER_LAGS = 8, np.array([[-3, -2, -1], [1, 2, 3]])[..., None]
+# Bounds the memory.
 _MAX_SOURCE_COUNT = 8
 
 Indices = NDArray[np.intp]
@@ -97,7 +98,7 @@ class SourceTracker:
                 last_indices[key] = last
         while len(self._sources) > _MAX_SOURCE_COUNT:
             del self._sources[min(self._sources, key=lambda x: self._sources[x].end.time)]
-        return groups
+        return {key: indices for key, indices in groups.items() if key in self._sources}
 
     def _find_source(self, start: _Endpoint, distances: dict[int, float]) -> int | None:
         """Return the latest source if it can have moved to `start`, or else the nearest such."""

@@ -12,6 +12,7 @@ from protoblend.simulation.csi.room import Period, Room
 from protoblend.site.csi.inspection import inspect_packets
 from protoblend.site.csi.packets import Packet
 from protoblend.site.csi.sources import _find_components
+from protoblend.site.csi.stillness import PRESENCE_THRESHOLD
 
 MOTION_INDEX = CsiExtractor.feature_names.index("csi1_motion_320ms")
 # One walking person gives over 0.2.
@@ -58,6 +59,17 @@ def test_other_sources_are_not_motion(name):
 def test_other_sources_neither_hide_nor_add_people(name):
     motion = measure_motion(mix_sources(PATTERNS[name], 2)).mean()
     assert abs(motion - measure_motion(generate_packets(0, 2)).mean()) < 0.025
+
+
+def test_a_switch_of_the_source_is_no_sign_of_a_still_person():
+    packets = [
+        Packet(time, np.abs(channel).astype(np.float32))
+        for seed in (0, 1)
+        for time, channel in Room(seed, 0, 25).generate_channels([Period(130)], (1, 56), 20)
+        if (time > 20) == seed
+    ]
+    scores = [row.still_score for row in CsiExtractor().extract_rows(packets)]
+    assert max(filter(None, scores)) < PRESENCE_THRESHOLD
 
 
 def test_gaps_do_not_split_a_moving_source():
