@@ -14,6 +14,7 @@ from protoblend.csv_input.names import format_names, format_option
 from protoblend.csv_input.rows import COUNTER_ROW_COUNT, Row, RowReader, find_counter_columns
 from protoblend.csv_input.times import TimeKind, format_time
 from protoblend.site.agent.output import Count, CountFormatter
+from protoblend.site.agent.repeated_hours import RepeatedHourTracker
 from protoblend.site.errors import StateError
 from protoblend.site.site import Site
 from protoblend.site.state.store import SiteStore
@@ -49,6 +50,7 @@ class RowProcessor:
         self._needs_time_of_day = bool((formatter.period_seconds or 0) % 86400)
         self._reported_causes: set[str] = set()
         self._last_time: float | None = None
+        self._repeated_hours = RepeatedHourTracker()
         # ABSOLUTE or NAIVE: that of this run's first row with either.
         self._time_kind: TimeKind | None = None
         self._first_features: list[NDArray[np.float64]] = []
@@ -141,7 +143,7 @@ class RowProcessor:
                     f"row {row.number} has a date, but --every needs a time of day or an uptime; "
                     "pass its column as --time-column"
                 )
-        return row.time.seconds
+        return self._repeated_hours.resolve_time(row.time, None if self._reader.is_file else now)
 
     def _get_recorded_time(self, row: Row) -> float:
         """Return the time by which labels match `row`, or NaN and say why they cannot."""

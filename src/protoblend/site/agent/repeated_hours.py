@@ -1,15 +1,48 @@
 """Handles the hour that a local clock shows twice, at the end of daylight saving time."""
 
 import logging
+import math
 from datetime import UTC, datetime, tzinfo
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.csv_input.times import compute_fold_seconds
+from protoblend.csv_input.times import Time, compute_fold_seconds
 from protoblend.site.labels import PeriodError
 
+_MAX_JITTER_SECONDS = 60
+
 _logger = logging.getLogger("protoblend.site")
+
+
+class RepeatedHourTracker:
+    """Resolves the times of a stream, without the later rows that a label file has."""
+
+    def __init__(self) -> None:
+        # The previous row's time, which is the earlier one if it is not known.
+        self._previous_seconds, self._previous_step_seconds = math.nan, 0.0
+        self._is_known = False
+
+    def resolve_time(self, time: Time, arrival_time: float | None) -> float | None:
+        """Call this for each row in order. Returns None if either hour may be meant."""
+        seconds, _, fold_seconds = time
+        step_seconds = seconds - self._previous_seconds
+        if not fold_seconds:
+            self._is_known = True
+        elif arrival_time and abs(arrival_time - seconds - fold_seconds) < fold_seconds / 4:
+            seconds, self._is_known = seconds + fold_seconds, True
+        elif arrival_time and abs(arrival_time - seconds) < fold_seconds / 4:
+            self._is_known = True
+        elif abs(step_seconds) > 2 * fold_seconds:
+            self._is_known = False
+        elif step_seconds < -_MAX_JITTER_SECONDS or (
+            step_seconds == 0 and self._previous_step_seconds == fold_seconds
+        ):
+            # The clock has stepped back, or an hourly time is repeated.
+            seconds, self._is_known = seconds + fold_seconds, True
+        self._previous_step_seconds = seconds - self._previous_seconds
+        self._previous_seconds = seconds
+        return seconds if self._is_known else None
 
 
 def resolve_repeated_times(

@@ -8,7 +8,9 @@ from datetime import UTC, datetime
 import numpy as np
 import pytest
 
+from protoblend.csv_input.times import Time, TimeKind
 from protoblend.site.agent import arrivals
+from protoblend.site.agent.repeated_hours import RepeatedHourTracker
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
 
@@ -42,6 +44,31 @@ async def test_uncertain_time_is_reported(call_agent, tmp_path, caplog, columns,
     assert parse_counts(output) == LABELS.tolist()
     assert caplog.text.count(cause) == 1
     assert read_recorded_times(tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    ("clocks", "expected_minutes"),
+    [
+        ("01:30 02:00 02:30 02:30 02:00 02:30 03:00", [30, 60, 90, 90, 120, 150, 180]),
+        ("01:00 02:00 02:00 03:00", [0, 60, 120, 180]),
+        ("02:10 02:50 02:10 02:50 03:00", [None, None, 130, 170, 180]),
+        ("02:50 03:00", [None, 180]),
+    ],
+)
+async def test_repeated_hour_is_printed_with_its_true_times(call_agent, clocks, expected_minutes):
+    await call_agent(TRAINING_TEXT)
+    cells = [f"2026-10-25 {clock}" for clock in clocks.split()]
+    text = format_rows(FEATURES[: len(cells)], time=cells)
+    output = await call_agent(text, "--time-zone", "Europe/Paris")
+    start_time = datetime.fromisoformat("2026-10-25 01:00+02:00").timestamp()
+    times = [line.split(",")[1] for line in output.splitlines()[1:]]
+    assert [(int(x) - start_time) / 60 if x else None for x in times] == expected_minutes
+
+
+@pytest.mark.parametrize("offset", [0, 3600])
+def test_the_devices_clock_resolves_a_live_row_of_a_repeated_hour(offset):
+    row_time = Time(1.8e9, TimeKind.ABSOLUTE, 3600)
+    assert RepeatedHourTracker().resolve_time(row_time, 1.8e9 + offset + 2) == 1.8e9 + offset
 
 
 async def test_declared_zone_gives_unix_times(call_agent, tmp_path):
