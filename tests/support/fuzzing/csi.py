@@ -11,6 +11,16 @@ from protoblend.simulation.csi.writers import DEVICES, generate_capture
 from protoblend.site.csi.reader import FORMAT_NAMES
 from tests.support.fuzzing.target import Target
 
+_METADATA = b"CSI_DATA,1,02:00:00:00:00:01,7,106,"
+# Records that the simulator does not write.
+_EXTRA_SEEDS = {
+    "esp32": [
+        b"type,id,mac,local_timestamp,len,data\n" + _METADATA + array + b"\n"
+        for array in (b"[" + 26 * b"-99,15,70,0," + b"0,0]", 35 * b"AQ8C" + b"AA==")
+    ],
+    "intel5300": [9 * (b"\0\x21\xc1" + bytes(32) + b"\0\x05\xd0" + bytes(4))],
+}
+
 
 def check_capture(format_name, data):
     try:
@@ -31,6 +41,7 @@ def create_target(format_name):
     names = [name for name, device in DEVICES.items() if device.format == format_name]
     captures = (generate_capture(name, Room(), [Period(0.08)], has_faults=False) for name in names)
     seeds = [b"".join(capture) for capture in captures]
+    seeds += [extra + seeds[0] for extra in _EXTRA_SEEDS.get(format_name, [])]
     return Target(seeds, functools.partial(check_capture, format_name), 300)
 
 
