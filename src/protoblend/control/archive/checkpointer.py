@@ -182,4 +182,6 @@ def _summarize_state(state: ClusterState) -> object:
         state.admin_request_ids[-1:],
         state.membership.epoch,
         state.feature_level,
+        # With one node, a join has no other copy outside the commit log.
+        len(state.sites) if len(state.membership.voters) == 1 else None,
     )

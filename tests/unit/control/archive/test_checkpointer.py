@@ -6,11 +6,14 @@ from unittest.mock import patch
 import pytest
 
 from protoblend.control.archive import checkpointer
+from protoblend.control.state import commands
 from protoblend.control.state.commands import AdmitDisk
 from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.joins import JoinTokenSummary
+from protoblend.protocol.site_settings import SiteSettings
 from protoblend.storage import parts
 from protoblend.storage.segments import SegmentKey
-from tests.support.scripted import Clock, Gate
+from tests.support.scripted import Clock, Gate, ScriptedCluster
 
 
 async def create_unsealed_round(cluster):
@@ -186,3 +189,27 @@ async def test_retries_without_a_quorum_do_not_fill_the_healthy_disk(cluster):
     await node.checkpointer.maintain_log()
     assert cluster.log.checkpoint.log_index == node.follower.applied_index - 1
     await assert_restart_is_current(cluster)
+
+
+@pytest.mark.parametrize("names", ["a", "abc"])
+async def test_only_a_single_node_stores_a_checkpoint_for_a_join(tmp_path, monkeypatch, names):
+    monkeypatch.setattr(checkpointer, "time", clock := Clock())
+    async with ScriptedCluster(tmp_path, names, commands.FEATURE_LEVEL) as cluster:
+        token = JoinTokenSummary(
+            token_id="12ab",
+            max_use_count=1,
+            expires_at=2e9,
+            created_by="admin",
+            prefix="",
+            settings=SiteSettings(),
+        )
+        await cluster.submit(commands.AddJoinToken(verifier=bytes(32), token=token))
+        await cluster.maintain_disks()
+        previous = cluster.log.checkpoint
+        record = commands.TokenRecord("device", 1, bytes(32))
+        audit = commands.AuditRecord(0.0, "join-token/12ab", "sites join", "device")
+        await cluster.submit(commands.JoinSite(join_verifier=bytes(32), token=record, audit=audit))
+        clock.seconds += 1
+        await cluster.maintain_disks()
+        assert "device" in cluster.nodes["a"].follower.state.sites
+        assert (cluster.log.checkpoint != previous) == (names == "a")
