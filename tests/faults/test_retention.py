@@ -1,5 +1,7 @@
 """Nodes that miss retention and the compaction of the commit log."""
 
+import asyncio
+
 import pytest
 
 from protoblend.control.log.interface import CompactedError
@@ -8,6 +10,8 @@ from tests.support.faults.etcd import open_etcd_client
 from tests.support.faults.load import run_load
 from tests.support.faults.process_faults import PROCESS_FAULTS
 from tests.support.faults.scenarios import create_matrix, verify_recovery
+from tests.support.operations import run_round
+from tests.support.promises import BrokenPromiseError, check_promise
 
 UPLOAD_RETENTION_ROUNDS = 4
 
@@ -50,3 +54,19 @@ async def test_node_is_down_across_compaction(create_cluster, node_count, fault,
         await wait_until(
             lambda: min(list_segment_numbers(cluster, faulty_node, "uploads")) > missed_round
         )
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="etcd starts a new WAL file only after 64 MB"
+)
+async def test_an_expired_receipt_leaves_the_files_of_etcd(create_cluster):
+    cluster = await create_cluster(upload_retention_rounds=2, receipt_retention_rounds=2)
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    digest = bytes.fromhex((await asyncio.to_thread(run_round, config, tokens))[0]["digest"])
+    for _ in range(40):
+        await asyncio.to_thread(run_round, config, tokens)
+    await wait_until(lambda: 1 not in list_segment_numbers(cluster, "node1", "manifest"))
+    paths = list(cluster.get_data_directory("node1").glob("etcd/member/wal/*.wal"))
+    with check_promise():
+        assert [path.name for path in paths if digest in path.read_bytes()] == []
