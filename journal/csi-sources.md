@@ -41,7 +41,19 @@ At a difference of 7% the result was 0.09 to 0.13, and some windows were not spl
 
 **False splits.** On 68 unchanged recordings of seven rooms, no row lost its features, and a room's mean moved
 by at most 0.003. With every fourth packet, the mean of a moving person fell by up to 0.010. With packets
-in only half of each 0.5 s, where 0.4.0 was near its limit too, up to 9% of a room's rows got a status.
+in only half of each 0.5 s, where 0.4.0 was near its limit too, up to 6% of a room's rows got a status.
+
+The mean error of presence in those rooms fell from 8.0% to 6.5%. The still score flags 47% of the empty rows of
+two rooms, against 42% before, and the same 72% of a still person's.
+
+**Cost.** In three alternating runs of `benchmarks.csi.cost`'s timing on an AMD EPYC, the best microseconds for each
+packet follow, as 0.4.0 and now. Single runs were up to 90% slower on either side, so no difference is resolved.
+Clustering adds about 2 microseconds at 100 packets a second, and measuring each binary header only once saves as much.
+
+| Packets a second | ESP32 | Nexmon | Intel | Atheros | FeitCSI |
+|---|---|---|---|---|---|
+| 100 | 25, 25 | 18, 16 | 23, 22 | 25, 23 | 20, 20 |
+| 25 | 42, 41 | 30, 31 | 43, 43 | 44, 44 | 42, 45 |
 
 **What failed.**
 
@@ -49,6 +61,8 @@ in only half of each 0.5 s, where 0.4.0 was near its limit too, up to 9% of a ro
   that seems to move without bound, and it captured the real source: 10% damage gave up to 0.35, against 0.14
   before. Requiring both sides cost up to 12% of the rows of bursty traffic. The faster side now counts up to
   a limit, and of overlapping clusters only the nearest can continue a source.
+- With that limit at 4, a noisy packet at the edge of a step split 3 of 36 quiet recordings, which then lacked a
+  still score for a while. It is now 10.
 - Dropping a packet whose radius is far above that of any nearby packet also dropped the start of each
   movement: at 25 packets a second, a room's mean fell by 0.013. The packet must now stand out on both sides.
 - Always choosing the nearest source spread the bursts of one moving source over two, after a single false

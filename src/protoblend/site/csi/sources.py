@@ -27,7 +27,7 @@ _MAX_GAP_RATIO = 4
 # A cluster that is shorter than the gap gets up to this factor more.
 _MAX_EXTRAPOLATION = 4
 # The faster side of a gap counts up to this multiple of the slower, since damage resembles speed.
-_MAX_ACCELERATION = 4
+_MAX_ACCELERATION = 10
 # An outlier's radius exceeds this multiple of those of a packet shortly before it, and after it.
 _MAX_OUTLIER_RATIO, _OUTLIER_LAGS = 8, np.array([[-3, -2, -1], [1, 2, 3]])[..., None]
 # Bounds the memory.
