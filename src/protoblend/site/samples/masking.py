@@ -35,6 +35,8 @@ _MAX_COHERENCE = 16
 # The rounding error of a sum has these variances: for each sample, for each ordered pair of equal
 # samples in a block, whose mean would otherwise show their row, and once.
 _SAMPLE_VARIANCE, _REPEAT_VARIANCE, _BASE_VARIANCE = 1 / 16, 1.5, 3 / 4
+# The rounding error of a held value has the variance of a sample about the mean of its block.
+_HELD_VARIANCE = 2 / 3
 # A row's noise is the cosine of a random combination of the sines of this many projections.
 _PROJECTION_COUNT = 64
 # In radians per standard deviation. A projection has 1 to `2**_OCTAVE_COUNT` times that frequency.
@@ -102,7 +104,22 @@ def mask_sum(
     variances[is_masked.argmax(), is_constant] = np.square(steps) / BLOCK_SIZE
     factors = sample_counts * (_SAMPLE_VARIANCE + _REPEAT_VARIANCE * (sample_counts - 1))
     factors = factors.sum(axis=1) + _BASE_VARIANCE / is_masked.sum()
-    return _round_sum(total, factors[is_masked] @ variances[is_masked], secret)
+    return _round_values(total, factors[is_masked] @ variances[is_masked], secret)
+
+
+def mask_held_values(
+    blocks: Blocks, spreads: Floats, encode: Callable[[Floats], Floats] | None, secret: bytes
+) -> Floats | float:
+    """Return the change of the sum from rounding each `[block, feature]` by about its `spreads`.
+
+    A value has the same error in each sample, so a longer hold does not average it out.
+    """
+    if not (is_held := spreads.any(axis=1)).any():
+        return 0.0
+    rows, variances = blocks.rows[is_held], _HELD_VARIANCE * np.square(spreads[is_held, None])
+    rounded = _round_values(rows, variances, b"held" + secret)
+    changes = encode(rounded) - encode(rows) if encode else rounded - rows
+    return np.asarray(np.einsum("br,brf->f", blocks.sample_counts[is_held], changes))
 
 
 def _sum_masks(masks: Floats, variances: Floats) -> Floats:
@@ -114,12 +131,12 @@ def _sum_masks(masks: Floats, variances: Floats) -> Floats:
     return np.asarray(masks.sum(axis=0) * (max_norm / norm if norm > max_norm else 1))
 
 
-def _round_sum(total: Floats, error_variances: Floats, secret: bytes) -> Floats:
+def _round_values(values: Floats, error_variances: Floats, secret: bytes) -> Floats:
     """Round to a power of two times a secret unit, without which the step would show the spread."""
-    units = np.exp2(_generate_values(b"grid" + secret, len(total)) / 2)
+    units = np.exp2(_generate_values(b"grid" + secret, values.shape[-1]) / 2)
     # A step `s` gives errors of the variance `s**2 / 12`. This is the nearest one.
     steps = np.ldexp(units, np.frexp(np.sqrt(6 * error_variances) / units)[1])
-    return np.asarray(np.where(error_variances > 0, steps * np.rint(total / steps), total))
+    return np.asarray(np.where(error_variances > 0, steps * np.rint(values / steps), values))
 
 
 def _compute_row_noise(

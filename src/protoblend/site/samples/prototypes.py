@@ -4,34 +4,47 @@ import functools
 from typing import cast
 
 import numpy as np
-from numpy.typing import NDArray
 
-from protoblend.site.arrays import Booleans, ClassMeans, Floats, Rows, find_finite_rows
+from protoblend.site.arrays import Booleans, ClassMeans, Floats, Integers, Rows, find_finite_rows
 from protoblend.site.encoder import Encoder, FeatureEncoder
-from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE, Memberships
-from protoblend.site.samples.masking import Blocks, mask_sum
+from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE
+from protoblend.site.samples.holds import HoldDetector
+from protoblend.site.samples.masking import Blocks, mask_held_values, mask_sum
 from protoblend.site.samples.store import SampleStore
 
 # Relative to the spread of the embeddings. It allows for the rounding errors of float32.
 _MAX_AFFINE_ERROR = 1e-3
+# The mask may move a mean beyond the range of an upload's values.
+_MAX_FLOAT32 = float(np.finfo(np.float32).max)
 
 
 def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMeans:
     """One class at a time, so that a prototype's rounding depends on no other class."""
-    classes = _encode_classes(store, encoder)
-    if not classes:
-        return ClassMeans(np.empty(0, np.int64), np.empty(0), np.empty((0, encoder.dimension)))
-    site_features = store.samples["features"][store.find_published_samples()]
-    counts, means = [], []
-    for rows, is_member in classes.values():
-        samples = store.samples[is_member]
-        blocks = _group_rows(samples, store.memberships.select(is_member))
-        total = samples["features"].sum(axis=0, dtype=np.float64)
+    classes, secret = _encode_classes(store, encoder), store.mask_secret
+    labels, counts, means = [], [], []
+    if classes:
+        site_features = store.samples["features"][
+            _group_samples(store, store.find_published_samples())[0]
+        ]
+        detector = HoldDetector(site_features)
+        site_features = site_features.reshape(-1, site_features.shape[2])
+    for label, (rows, is_member) in classes.items():
+        blocks = _create_blocks(store, is_member)
+        is_held = detector.find_held_blocks(blocks.rows)
+        if not (is_selected := detector.select_blocks(blocks.rows, is_held)).any():
+            continue
+        if not is_selected.all():
+            _, indices = np.unique(store.memberships.blocks[is_member], return_inverse=True)
+            rows, is_member[is_member] = rows[is_selected[indices]], is_selected[indices]
+            blocks = _create_blocks(store, is_member)
+        held_spreads = detector.estimate_held_spreads(blocks.rows, is_held[is_selected])
+        total = store.samples["features"][is_member].sum(axis=0, dtype=np.float64)
         # An affine map commutes with the mean. A mask on its output could be projected away.
-        mean = mask_sum(total, blocks, None, site_features, store.mask_secret) / len(rows)
+        mean = mask_sum(total, blocks, None, site_features, secret)
+        mean = (mean + mask_held_values(blocks, held_spreads, None, secret)) / len(rows)
         if isinstance(encoder, Encoder):
             mean = mean @ encoder.weights + encoder.bias
-        elif (blocks.noise_levels == NO_NOISE).all():
+        elif (blocks.noise_levels == NO_NOISE).all() and not held_spreads.any():
             # An earlier version has published this prototype.
             mean = rows.mean(axis=0, dtype=np.float64)
         elif (embedding := _encode_mean(encoder, total / len(rows), mean, rows)) is not None:
@@ -39,10 +52,15 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
         else:
             site_rows = cast(Rows, np.concatenate([others for others, _ in classes.values()]))
             total, encode = rows.sum(0, np.float64), functools.partial(_encode_rows, encoder)
-            mean = mask_sum(total, blocks, encode, site_rows, store.mask_secret) / len(rows)
-        counts.append(len(rows))
-        means.append(mean)
-    return ClassMeans(np.array([*classes], np.int64), np.array(counts, np.float64), np.array(means))
+            mean = mask_sum(total, blocks, encode, site_rows, secret)
+            mean = (mean + mask_held_values(blocks, held_spreads, encode, secret)) / len(rows)
+        # The encoder may refuse a rounded held value.
+        if not np.isnan(mean).any():
+            labels.append(label)
+            counts.append(len(rows))
+            means.append(mean.clip(-_MAX_FLOAT32, _MAX_FLOAT32))
+    means_array = np.reshape(means, (-1, encoder.dimension))
+    return ClassMeans(np.array(labels, np.int64), np.array(counts, np.float64), means_array)
 
 
 def _encode_mean(
@@ -83,13 +101,20 @@ def _encode_rows(encoder: FeatureEncoder, rows: Floats) -> Floats:
     return np.asarray(embeddings, np.float64).reshape(*rows.shape[:2], -1)
 
 
-def _group_rows(samples: NDArray[np.void], memberships: Memberships) -> Blocks:
-    """`samples` are whole blocks, and one sample stands for each row number of a block."""
+def _create_blocks(store: SampleStore, is_member: Booleans) -> Blocks:
+    indices, counts = _group_samples(store, is_member)
+    rows = store.samples["features"][indices].astype(np.float64)
+    return Blocks(rows, counts, store.memberships.noise_levels[indices[:, 0]])
+
+
+def _group_samples(store: SampleStore, is_member: Booleans) -> tuple[Integers, Integers]:
+    """Return the index of one sample for each `[block, row]`, and the number of its samples.
+
+    `is_member` marks whole blocks.
+    """
+    memberships = store.memberships.select(is_member)
     row_ids = memberships.blocks * BLOCK_SIZE + memberships.row_numbers
-    order = np.lexsort((samples["key"], row_ids))
+    order = np.lexsort((store.samples["key"][is_member], row_ids))
     starts = np.flatnonzero(np.diff(row_ids[order], prepend=-1))
-    indices = order[starts].reshape(-1, BLOCK_SIZE)
-    counts = np.diff(starts, append=len(order)).reshape(-1, BLOCK_SIZE)
-    levels = memberships.noise_levels[indices[:, 0]]
-    rows = samples["features"][indices].astype(np.float64)
-    return Blocks(rows, counts, levels)
+    indices, counts = np.flatnonzero(is_member)[order[starts]], np.diff(starts, append=len(order))
+    return indices.reshape(-1, BLOCK_SIZE), counts.reshape(-1, BLOCK_SIZE)

@@ -1,0 +1,140 @@
+"""Finds held measurements: those that a sensor repeats in several rows, beside a few new values.
+
+Such rows are distinct, but the mask follows their spread, and so would not hide them. `rows` is
+always `[block, row, feature]`. See journal/held-measurements.md.
+"""
+
+from collections.abc import Callable
+from functools import cached_property
+
+import numpy as np
+
+from protoblend.site.arrays import Booleans, Floats, Rows
+from protoblend.site.samples.block_log import BLOCK_SIZE
+
+# Two rows have one measurement if they share this many times as many values as differ. Zeros do
+# not count, because sparse rows share them.
+_MIN_SHARED_RATIO = 4
+# Fewer shared values may be chance, or settings such as a channel. A fraction counts as two.
+_MIN_SHARED_COUNT = 8
+# Saturated or padded features share one value.
+_MIN_DISTINCT_COUNT = 4
+# Values are equal within this share of both their size and their feature's spread.
+_TOLERANCE_RATIO = 0.01
+# A gain or an offset between two rows is the median over at most this many features.
+_ALIGNMENT_FEATURE_COUNT = 15
+# If it explains this share of the site's blocks, the sensor measures only one common factor.
+_MAX_ALIGNED_SHARE = 0.9
+# A feature is continuous if it has three values in this share of the blocks in which it varies.
+_MIN_CONTINUOUS_SHARE = 2 / 3
+# The mean range of three normal values, in standard deviations.
+_RANGE_RATIO = 1.7
+
+
+class HoldDetector:
+    """Judges the blocks of one class by those of all classes."""
+
+    def __init__(self, site_rows: Rows) -> None:
+        self._site_rows = site_rows
+        spreads = _compute_spreads(site_rows)
+        self._tolerances = _TOLERANCE_RATIO * np.sort(spreads, axis=0)[len(spreads) * 3 // 4]
+        indices = np.flatnonzero(self._tolerances)
+        self._alignment_indices = indices[:: len(indices) // _ALIGNMENT_FEATURE_COUNT + 1]
+
+    def find_held_blocks(self, rows: Floats) -> Booleans:
+        """Mark the blocks whose rows have one measurement."""
+        if (is_held := self._match_rows(rows[:, 0], rows[:, 1])).any():
+            is_held[is_held] = self._match_rows(rows[is_held, 0], rows[is_held, 2])
+        return is_held
+
+    def select_blocks(self, rows: Floats, is_held: Booleans) -> Booleans:
+        """Mark the blocks to publish: none with too few measurements, and one of each hold."""
+        is_selected = np.full(len(rows), self._is_diverse(rows[:1]) or self._is_diverse(rows))
+        previous = None
+        for index in np.flatnonzero(is_held):
+            if previous is not None and self._match_rows(rows[index, :1], previous)[0]:
+                is_selected[index] = False
+            else:
+                previous = rows[index, :1]
+        return is_selected
+
+    def estimate_held_spreads(self, rows: Floats, is_held: Booleans) -> Floats:
+        """Return `[block, feature]`: a held value's standard deviation, and 0 for any other."""
+        spreads = np.zeros(rows[:, 0].shape)
+        is_constant = (rows == rows[:, :1]).all(axis=1) & (rows[:, 0] != 0)
+        if len(indices := np.flatnonzero(is_constant.any(axis=0))):
+            # A quiet class may have few values where the others have many.
+            varying_counts = np.count_nonzero(_compute_spreads(rows[..., indices]), axis=0)
+            usual_spreads = _estimate_continuous_spreads(rows[..., indices])
+            if (is_unknown := varying_counts < BLOCK_SIZE).any():
+                usual_spreads[is_unknown] = self._continuous_spreads[indices[is_unknown]]
+            spreads[:, indices] = is_constant[:, indices] * usual_spreads
+        if is_held.any():
+            spreads[is_held] = np.maximum(spreads[is_held], rows.std(axis=(0, 1)))
+        return spreads
+
+    @cached_property
+    def _continuous_spreads(self) -> Floats:
+        return _estimate_continuous_spreads(self._site_rows)
+
+    @cached_property
+    def _alignments(self) -> list[Callable[[Floats, Floats], Floats]]:
+        """The changes that a held measurement may have, judged by up to 64 blocks."""
+        if len(self._alignment_indices) < _MIN_DISTINCT_COUNT:
+            return []
+        rows = self._site_rows[:: len(self._site_rows) // 64 + 1].astype(np.float64)
+        first, second = rows[:, 0], rows[:, 1]
+        return [
+            align
+            for align in (self._align_offset, self._align_gain)
+            if self._compare_values(first, align(first, second)).mean() < _MAX_ALIGNED_SHARE
+        ]
+
+    def _is_diverse(self, rows: Floats) -> bool:
+        remaining = np.concatenate(rows)
+        for _ in range(BLOCK_SIZE - 1):
+            remaining = remaining[1:][~self._match_rows(remaining[1:], remaining[:1])]
+        return len(remaining) > 0
+
+    def _match_rows(self, first: Floats, second: Floats) -> Booleans:
+        """Mark the pairs of `[row, feature]` that have one measurement."""
+        is_match = self._compare_values(first, second)
+        for align in self._alignments:
+            is_match |= self._compare_values(first, align(first, second))
+        return is_match
+
+    def _compare_values(self, first: Floats, second: Floats) -> Booleans:
+        tolerances = np.minimum(self._tolerances, _TOLERANCE_RATIO * np.abs(first))
+        is_equal = np.abs(first - second) <= tolerances
+        is_shared = is_equal & (first != 0)
+        counts = is_shared.sum(axis=1)
+        is_match = counts >= _MIN_SHARED_RATIO * (~is_equal).sum(axis=1)
+        if is_match.any():
+            values = np.sort(np.where(is_shared, first, np.nan)[is_match])
+            is_match[is_match] = (
+                counts[is_match] + (values % 1 > 0).sum(axis=1) >= _MIN_SHARED_COUNT
+            ) & (1 + (np.diff(values) > 0).sum(axis=1) >= _MIN_DISTINCT_COUNT)
+        return np.asarray(is_match)
+
+    def _align_offset(self, first: Floats, second: Floats) -> Floats:
+        offsets = first[:, self._alignment_indices] - second[:, self._alignment_indices]
+        return np.asarray(second + np.sort(offsets)[:, [offsets.shape[1] // 2]] * (second != 0))
+
+    def _align_gain(self, first: Floats, second: Floats) -> Floats:
+        divisors = second[:, self._alignment_indices]
+        gains = first[:, self._alignment_indices] / np.where(divisors, divisors, np.inf)
+        return np.asarray(second * np.sort(gains)[:, [gains.shape[1] // 2]])
+
+
+def _compute_spreads(rows: Floats | Rows) -> Floats:
+    """Estimate the standard deviation of each `[block, feature]`."""
+    return np.asarray(np.subtract(rows.max(1), rows.min(1), dtype=np.float64) / _RANGE_RATIO)
+
+
+def _estimate_continuous_spreads(rows: Floats | Rows) -> Floats:
+    """Return each continuous feature's median spread in the blocks in which it varies, or 0."""
+    spreads = np.sort(_compute_spreads(rows), axis=0)
+    varying_counts = np.count_nonzero(spreads, axis=0)
+    distinct_counts = (rows != np.roll(rows, 1, axis=1)).all(axis=1).sum(axis=0)
+    medians = spreads[-(varying_counts // 2 + 1), np.arange(spreads.shape[1])]
+    return np.asarray(medians * (distinct_counts > _MIN_CONTINUOUS_SHARE * varying_counts))

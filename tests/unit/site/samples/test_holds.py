@@ -1,0 +1,143 @@
+"""No upload shows a measurement that a sensor repeats in several rows."""
+
+import numpy as np
+import pytest
+
+from benchmarks.upload_privacy import QuadraticEncoder
+from protoblend import SiteModel, create_encoder
+
+FEATURE_COUNT, LABEL = 32, 7
+MEANS = np.random.default_rng(0).uniform(10, 40, FEATURE_COUNT)
+
+
+def draw_rows(row_count, seed=1, deviation=1.0):
+    return MEANS + np.random.default_rng(seed).normal(0, deviation, (row_count, FEATURE_COUNT))
+
+
+def hold_rows(rows, run_length=None, live_count=1):
+    """Repeat the first row of each run, except in the last `live_count` columns."""
+    run_length, held = run_length or len(rows), rows.copy()
+    held[:, :-live_count] = rows[::run_length, :-live_count].repeat(run_length, axis=0)
+    return held
+
+
+def create_model(ordinary_count=60, encoder=None, convert=np.asarray):
+    model = SiteModel(encoder or create_encoder(FEATURE_COUNT))
+    if ordinary_count:
+        model.add_samples(convert(draw_rows(ordinary_count, 2)), np.arange(ordinary_count) % 4)
+    return model
+
+
+def publish_rows(model, rows):
+    """Return the sample count and the prototype of `LABEL`, or 0 and None."""
+    start = model.sample_store.added_count
+    model.add_samples(rows, [LABEL] * len(rows), ids=range(start, start + len(rows)))
+    upload = model.build_upload()
+    if LABEL not in upload.classes:
+        return 0, None
+    return upload.sample_counts[-1], upload.get_prototypes()[-1].astype(np.float64)
+
+
+def compute_error(estimate, row):
+    return np.sqrt(np.square(estimate - row).mean())
+
+
+@pytest.mark.parametrize("ordinary_count", [0, 60])
+@pytest.mark.parametrize("convert", [np.asarray, np.round])
+@pytest.mark.parametrize(("run_length", "live_count"), [(30, 1), (30, 6), (15, 1)])
+def test_class_of_one_or_two_measurements_has_no_prototype(
+    ordinary_count, convert, run_length, live_count
+):
+    rows = convert(hold_rows(draw_rows(30), run_length, live_count))
+    assert publish_rows(create_model(ordinary_count, convert=convert), rows)[0] == 0
+
+
+@pytest.mark.parametrize("change", ["jitter", "gain", "offset", "alternation"])
+def test_held_measurement_is_recognized_after_a_change(change):
+    rows, noise = hold_rows(draw_rows(12)), np.random.default_rng(3).normal(size=(12, 32))
+    changed = {
+        "jitter": rows + 1e-3 * noise,
+        "gain": rows * (1 + 0.05 * noise[:, :1]),
+        "offset": rows + noise[:, :1],
+        "alternation": hold_rows(draw_rows(12), 6)[np.arange(12).reshape(2, 6).T.ravel()],
+    }
+    assert publish_rows(create_model(), changed[change].round(4))[0] == 0
+
+
+@pytest.mark.parametrize("convert", [np.asarray, np.round])
+@pytest.mark.parametrize("hold_length", [3, 300])
+def test_difference_of_uploads_does_not_show_a_held_measurement(convert, hold_length):
+    model, rows = create_model(0), convert(hold_rows(draw_rows(hold_length, deviation=3)))
+    rows[:, -1] = 20 + np.arange(hold_length) % 3
+    count, prototype = publish_rows(model, convert(draw_rows(6, 4, deviation=3)))
+    new_count, new_prototype = publish_rows(model, rows)
+    assert (count, new_count) == (6, 9)
+    assert compute_error((3 * new_prototype - 2 * prototype)[:-1], rows[0, :-1]) > 3 * 0.6
+
+
+@pytest.mark.parametrize("live_count", [16, 28])
+def test_growing_hold_of_some_features_does_not_show_them(live_count):
+    model, rows = create_model(), hold_rows(draw_rows(90), live_count=live_count)
+    counts, prototypes = zip(*(publish_rows(model, x) for x in np.split(rows, 10)), strict=True)
+    assert counts[-1] == 90
+    assert compute_error(np.mean(prototypes, axis=0)[:-live_count], rows[0, :-live_count]) > 0.4
+
+
+def test_custom_encoder_does_not_show_held_features():
+    encoder = QuadraticEncoder(np.random.default_rng(0).normal(size=(2 * FEATURE_COUNT, 128)))
+    rows = hold_rows(draw_rows(60), live_count=16)
+    prototype = publish_rows(create_model(encoder=encoder), rows)[1]
+    assert compute_error((prototype @ np.linalg.pinv(encoder.weights))[:16], rows[0, :16]) > 0.5
+
+
+@pytest.mark.parametrize("run_length", [3, 5, 12])
+def test_sensor_that_holds_every_measurement_shares(run_length):
+    rows = hold_rows(draw_rows(600), run_length)
+    count, prototype = publish_rows(create_model(0), rows)
+    assert count >= 3 * 600 // run_length
+    assert compute_error(prototype, rows.mean(axis=0)) < 0.2
+
+
+NOISE = np.random.default_rng(5).normal(size=(150, FEATURE_COUNT))
+ORDINARY_ROWS = {
+    "integers": (MEANS + NOISE).round(),
+    "quiet integers": (MEANS + 0.4 * NOISE).round(),
+    "three integers": (MEANS + NOISE).round()[:, :3],
+    "sparse counts": (NOISE > 1.5) * np.arange(1, 33),
+    "common factor": MEANS + NOISE[:, :1] + 0.05 * NOISE,
+    "only a common factor": MEANS + NOISE[:, :1],
+    "proportional columns": MEANS * (5 + NOISE[:, :1]),
+    "zero padding": (MEANS + NOISE) * (np.arange(32) < 2),
+    "saturation": np.where(np.arange(32) < 2, MEANS + NOISE, 255),
+    "settings": np.c_[np.tile([6, 20, -92, 1, 7], (150, 1)), NOISE[:, 0]],
+}
+
+
+@pytest.mark.parametrize("name", ORDINARY_ROWS)
+@pytest.mark.parametrize("row_count", [12, 150])
+def test_ordinary_rows_are_published(name, row_count):
+    rows = ORDINARY_ROWS[name][:row_count]
+    count, prototype = publish_rows(SiteModel(create_encoder(rows.shape[1])), rows)
+    # The last block may be open.
+    assert count > row_count - 3
+    assert compute_error(prototype, rows.mean(axis=0)) < 1.5 * np.sqrt(rows.var(0).mean() / count)
+
+
+@pytest.mark.parametrize("deviation", [0, 0.01])
+def test_quiet_class_beside_noisy_ones_keeps_its_precision(deviation):
+    rows = np.abs(draw_rows(30, deviation=deviation) - MEANS)
+    rows[:, -1] = draw_rows(30)[:, -1]
+    count, prototype = publish_rows(create_model(), rows)
+    assert count == 30
+    assert compute_error(prototype[:-1], rows.mean(axis=0)[:-1]) <= deviation
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("step", [1, 2])
+def test_largest_float_does_not_stop_uploads(sign, step):
+    rows, model = draw_rows(1200), create_model(0)
+    rows[::step, :16] = sign * np.finfo(np.float32).max
+    model.add_unlabelled_rows(rows)
+    count, prototype = publish_rows(model, rows[:15])
+    assert count == 15
+    assert compute_error(prototype[16:], MEANS[16:]) < 1
