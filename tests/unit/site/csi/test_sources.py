@@ -13,6 +13,7 @@ from protoblend.site.csi.inspection import inspect_packets
 from protoblend.site.csi.packets import Packet
 from protoblend.site.csi.sources import _find_components
 from protoblend.site.csi.stillness import PRESENCE_THRESHOLD
+from tests.support.promises import BrokenPromiseError, check_promise
 
 MOTION_INDEX = CsiExtractor.feature_names.index("csi1_motion_320ms")
 # One walking person gives over 0.2.
@@ -99,6 +100,23 @@ def test_damaged_packets_are_not_motion(share, run_length):
         for index, x in enumerate(generate_packets())
     ]
     assert measure_motion(packets).max() < MAX_EMPTY_MOTION
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="similar_csi_sources_stay_mixed")
+def test_sources_that_differ_by_about_the_noise_are_not_motion():
+    generator = np.random.default_rng(0)
+    packets = [
+        x._replace(amplitudes=x.amplitudes * generator.lognormal(0, 0.2, 56).astype(np.float32))
+        for x in generate_packets()
+    ]
+    factors = 1 + 0.2 * np.sin(np.arange(56, dtype=np.float32) / 5)
+    mixed = [
+        x._replace(amplitudes=x.amplitudes * factors) if is_second else x
+        for x, is_second in zip(packets, PATTERNS["bursts"], strict=True)
+    ]
+    difference = measure_motion(mixed).mean() - measure_motion(packets).mean()
+    with check_promise():
+        assert difference < 0.025
 
 
 def test_packets_of_zeros_are_no_source():
