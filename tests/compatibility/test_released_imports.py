@@ -105,16 +105,20 @@ def test_imports_follow_the_reference_model_through_the_upgrade(tmp_path, versio
                         raise
 
 
-def test_line_of_0_4_0_keeps_its_rank_for_the_rows_after_its_import(tmp_path):
-    timetable, rows = [(START, START + 3600, 10)], np.float32([[0, *7 * [np.pi]]])
+@pytest.mark.parametrize("version", ["0.3.1", "0.4.0"])
+def test_released_line_keeps_its_rank_for_the_rows_after_its_import(tmp_path, version):
+    timetable, rows = [(START, START + 7200, 10)], np.float32([[0, *7 * [np.pi]]])
     site = str(tmp_path), rows, np.float64([START]), [(timetable, "timetable", False)]
-    run_released(_IMPORT_LABELS, [site], "0.4.0")
+    run_released(_IMPORT_LABELS, [site], version)
     with open_store(tmp_path) as store:
-        record_rows(store, [START + 1500, START + 3000])
-        add_labels(store, [(START + 1200, START + 2400, 3)], "staff")
+        record_rows(store, [START + 1500, START + 3000, START + 5100])
+        add_labels(
+            store, [(START + 1200, START + 2400, 3), (START + 4800, START + 6000, 4)], "staff"
+        )
     with open_store(tmp_path) as store:
         add_labels(store, timetable, "timetable")
-        assert get_labels(store) == {START: 10, START + 1500: 3, START + 3000: 10}
+        expected = {START: 10, START + 1500: 3, START + 3000: 10, START + 5100: 4}
+        assert get_labels(store) == expected
 
 
 @pytest.mark.parametrize("is_reset", [False, True])

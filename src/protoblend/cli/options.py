@@ -10,11 +10,15 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 import typer
 from typer.core import TyperCommand, TyperOption
 
+from protoblend.cli.output import print_notice
+
 if TYPE_CHECKING:
     from protoblend.admin.client.api import AdminClient
     from protoblend.admin.client.fleet import FleetClient
 
 _UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 7 * 86400}
+# The agent's service passes these before AGENT_OPTIONS, which may override them.
+_SERVICE_OPTIONS = "--ca", "--token-file", "--state"
 
 _Result = TypeVar("_Result")
 
@@ -34,7 +38,7 @@ ParametersOption = Annotated[
 
 
 class _Command(TyperCommand):
-    """Refuses two values of an option that takes one. The parser would keep only the last."""
+    """Refuses or reports two values of an option that takes one. The parser keeps the last."""
 
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
         command = copy.copy(self)
@@ -48,8 +52,12 @@ class _Command(TyperCommand):
             option.multiple = True
         values = command.make_parser(ctx).parse_args(list(args))[0]
         for option in options:
-            if len(set(values.get(option.name or "", ()))) > 1:
+            texts, name = values.get(option.name or "", ()), option.opts[0]
+            if len(set(texts)) < 2:
+                continue
+            if self.name != "run" or name not in _SERVICE_OPTIONS:
                 raise typer.BadParameter("it takes one value, but has several", ctx, option)
+            print_notice(f"{name} has several values; using the last, {texts[-1]}")
         return super().parse_args(ctx, args)
 
 

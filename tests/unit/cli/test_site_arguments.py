@@ -110,3 +110,17 @@ def test_an_option_that_would_be_ignored_is_refused(state_directory, options, ex
     assert expected in import_labels(
         state_directory, "time,label\n", *options, expected_status=status
     )
+
+
+def test_agent_options_override_the_paths_of_the_service(tmp_path):
+    options = ["--state", "data", "--token-file", "./token", "--ca", "./cluster/ca.pem"]
+    errors = run_agent(tmp_path, "token", "label\n", *options)
+    assert "--state has several values; using the last, data" in errors
+    assert (tmp_path / "data").exists()
+    assert not (tmp_path / "state").exists()
+
+
+def test_a_backup_replaces_an_empty_file(state_directory, tmp_path):
+    (path := tmp_path / "backup").touch()
+    assert not run_cli("site", "backup", path, "--state", state_directory).stderr
+    assert list(tmp_path.glob("backup*")) == [path]

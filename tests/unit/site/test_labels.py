@@ -247,6 +247,16 @@ async def test_label_reaches_the_rows_that_are_recorded_after_it(create_site, mo
     await wait_until(lambda: get_labels(site) == COUNTS.tolist())
 
 
+async def test_label_reaches_every_hour_of_a_backlog_after_a_kill(create_site, monkeypatch):
+    site, times = create_site(), TIMES + 3600 * COUNTS
+    site.add_labels(times[::6], [0, 1, 2, 3])
+    site.add_unlabelled_rows(FEATURES, times)
+    site._store.row_history.sync_rows()
+    monkeypatch.setattr(site, "save_checkpoint", lambda: None)
+    site.close()
+    assert get_labels(create_site()) == COUNTS.tolist()
+
+
 @pytest.mark.parametrize("zone", ["Asia/Kolkata", "-08:00"])
 async def test_rows_without_an_offset_stay_correctable_once_the_agent_gets_their_zone(
     call_agent, tmp_path, zone

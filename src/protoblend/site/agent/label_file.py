@@ -1,7 +1,6 @@
 """Turns a label file into periods with labels."""
 
 import collections
-import itertools
 import logging
 from collections.abc import Callable
 from datetime import UTC, datetime, tzinfo
@@ -158,8 +157,14 @@ def _find_bounds(
 
 def _refuse_afternoon_hours(lines: list[LabelLine], starts: NDArray[np.float64]) -> None:
     """A timetable may go on from 11:00 or 12:00 to 1:00 of the same day."""
-    for index, (previous, line) in enumerate(itertools.pairwise(lines), 1):
-        is_earlier = -43200 < starts[index] - starts[index - 1] < 0
+    # An export may list all lines of one door before those of the next.
+    line_counts = collections.Counter(line.other_cells for line in lines)
+    previous_indices = dict[tuple[str, ...], int]()
+    for index, line in enumerate(lines):
+        door = line.other_cells if line_counts[line.other_cells] > 1 else ()
+        previous_index = previous_indices.get(door, index)
+        previous, previous_indices[door] = lines[previous_index], index
+        is_earlier = -43200 < starts[index] - starts[previous_index] < 0
         if is_earlier and (line.half_day_hour or 0) < _MORNING_HOUR <= (
             previous.half_day_hour or 0
         ):

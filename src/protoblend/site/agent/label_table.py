@@ -65,7 +65,7 @@ class LabelLine(NamedTuple):
     counts: list[float]
     # Describes a cell of `counts` that is neither a number nor absent, or is empty.
     count_error: str
-    # The cells that are neither times nor counts, such as a door's name.
+    # The cells that are no times, counts or identifiers, such as a door's name.
     other_cells: tuple[str, ...] = ()
     # The hour of the first time, if it may be that of a 12-hour clock without AM or PM.
     half_day_hour: int | None = None
@@ -128,6 +128,8 @@ class LabelTable(Table[LabelLine]):
                 self._sources.forget_column(self.header.names[index])
         time_indices = [index for indices in self._time_columns for index in indices]
         self._value_indices = sorted({*self._count_indices, *time_indices})
+        # The columns that cannot name a door, because each line may have another value.
+        self._line_indices = {*self._value_indices, *(i for i, key in self._other_columns if key)}
         self._text_indices = self._direction_indices
         is_time_last = len(self.header.names) - 1 in time_indices
         self._truncation_detector = TruncationDetector(is_file=True) if is_time_last else None
@@ -248,6 +250,12 @@ class LabelTable(Table[LabelLine]):
         hours = [_HALF_DAY_HOUR.search(clock) for clock in clocks]
         if any(hours) and any(map(_HALF_DAY.search, clocks)):
             raise AmbiguousInputError("only one of its times has AM or PM; add it to the other")
+        for index, _ in self._other_columns if any(hours) else ():
+            if _HALF_DAY.fullmatch(text := cells[index].strip()):
+                raise AmbiguousInputError(
+                    f"{format_cell(self.header.names[index], text)}; put it after the time, in "
+                    "that cell, or pass --ignore-column if it is not part of the time"
+                )
         if self._truncation_detector:
             self._truncation_detector.check_record(record, self.header.delimiter)
         for index, may_be_key in self._other_columns:
@@ -286,7 +294,7 @@ class LabelTable(Table[LabelLine]):
                     f"it repeats line {line_number}. Delete it, or if it is another door's, add a "
                     "column that names the door"
                 )
-        others = (cell for index, cell in enumerate(cells) if index not in self._value_indices)
+        others = (cell for index, cell in enumerate(cells) if index not in self._line_indices)
         hour = int(hours[0][1]) if hours[0] else None
         return LabelLine(
             record.line_number, times, counts, error, tuple(others) if self._passages else (), hour
@@ -313,10 +321,6 @@ class LabelTable(Table[LabelLine]):
                 f"{format_cell(name, text)}, which is another time. If a label starts or ends "
                 f"then, pass {option('--time-column', name)} or {option('--end-column', name)}; "
                 f"otherwise pass {option('--ignore-column', name)}"
-            )
-        if _HALF_DAY.fullmatch(text):
-            raise AmbiguousInputError(
-                f"{format_cell(name, text)}; put it after the time, in that cell"
             )
         if not self._passages and text.casefold() in _PASSAGE_WORDS:
             raise AmbiguousInputError(

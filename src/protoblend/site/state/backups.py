@@ -36,7 +36,7 @@ def write_backup(directory: Path, path: Path) -> int:
     _require_model(content, directory)
     payload = _encode_payload(content.export_records())
     # The file may hold the only copy of a lost device's labels.
-    if path.is_file() and not _is_earlier_backup(path, content):
+    if path.is_file() and path.stat().st_size and not _is_earlier_backup(path, content):
         _logger.warning(
             "%s is not an earlier backup of these labels, so it is kept as %s",
             path,

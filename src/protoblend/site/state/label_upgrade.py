@@ -99,6 +99,12 @@ def _upgrade_layers(table: LabelTable, hours: list[list[Layer]]) -> LabelTable:
                 sources[source].append((start, end, label, rank, is_released and is_derived))
     for source, entries in sources.items():
         table = table.overwrite_statements(source, [_create_statements(sorted(entries))])
+    # The spans are in the order of their sources' first imports, and may end after every layer.
+    start = max((entry[1] for entries in sources.values() for entry in entries), default=math.inf)
+    for rank, (source, (_, end)) in enumerate(table.latest_spans.items(), table.max_rank + 1):
+        if end > start:
+            reservation = _create_statements([(start, end, NO_LABEL, rank, True)])
+            table = table.overwrite_statements(source, [reservation])
     return table
 
 

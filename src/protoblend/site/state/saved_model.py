@@ -6,6 +6,7 @@ publish the same block with one sample replaced.
 
 import contextlib
 import logging
+import math
 import threading
 import time
 from collections.abc import Collection, Iterator, Mapping
@@ -104,11 +105,14 @@ class SavedModel:
 
     def recover_rows(self) -> None:
         """Do what a killed process has left undone for its last rows. A failure is logged."""
+        scan_time = self._store.row_scan_time or math.inf
         self.expire_rows()
         arrivals = sorted(
             (seconds, hour) for hour, seconds in self._store.row_arrival_times.items()
         )
-        self.label_new_rows([hour for _, hour in arrivals[-2:]])
+        # A backlog brings many hours at once.
+        new_hours = {hour for seconds, hour in arrivals if seconds > scan_time}
+        self.label_new_rows(new_hours | {hour for _, hour in arrivals[-2:]})
 
     def expire_rows(self) -> None:
         """Erase the rows that are past their retention, without saving. A failure is logged."""

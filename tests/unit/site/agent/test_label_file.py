@@ -331,3 +331,21 @@ def test_a_restart_of_one_total_gives_no_wrong_label():
     text = format_lines("time,in,out", "10,10", "13,10", "14,11", "15,1", "15,2")
     labels = read_labels(text, is_cumulative=True, time_marks="end", **PASSAGES)
     assert [label for *_, label in list_labels(labels)] == [0, 3, 3]
+
+
+@pytest.mark.parametrize("time_prefix", ["2027-01-08T09", "2027-01-08 13"])
+def test_initials_beside_a_24_hour_time_are_no_half_day(time_prefix):
+    text = f"time,label,counted_by\n{time_prefix}:00,3,AM\n{time_prefix}:10,4,AM\n"
+    assert read_labels(text).labels == [3, 4]
+
+
+def test_doors_that_follow_each_other_have_no_afternoon_hours():
+    lines = [f"2027-01-08 {hour:02}:00,{door},1,0\n" for door in "AB" for hour in (7, 8, 9)]
+    text, columns = "time,door,in,out\n" + "".join(lines), {"ignored": ["door"]}
+    assert read_labels(text, columns, time_marks="end", **PASSAGES).labels == [2, 4, 6]
+
+
+def test_row_numbers_do_not_hide_a_repeated_interval():
+    text = f"id,time,in,out\n1,{START},3,0\n2,{START + 900},4,0\n3,{START + 900},6,1\n"
+    with pytest.raises(ValueError, match="line 4: an earlier line has the same interval"):
+        read_labels(text, time_marks="end", **PASSAGES)
