@@ -75,7 +75,7 @@ class History(NamedTuple):
     is_in_runs: bool = False
     # How often a block has its first row.
     held_count: int = 1
-    # Whether the environment gives a new state the secret of the deleted one.
+    # Whether the device keeps its secret. Otherwise each deletion wipes the device.
     keeps_secret: bool = False
 
 

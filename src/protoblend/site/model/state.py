@@ -21,7 +21,7 @@ from protoblend.site.model.shared_mean import SharedMean
 from protoblend.site.model.unlabelled import UnlabelledRows, create_row_dtype
 from protoblend.site.samples.block_log import validate_entries
 from protoblend.site.samples.label_log import LabelLog, LogChunk
-from protoblend.site.samples.masking import get_default_secret
+from protoblend.site.samples.mask_secret import get_default_secret
 from protoblend.site.samples.store import RowRun, SampleStore, create_sample_dtype
 from protoblend.site.samples.upgrade import (
     create_released_dtype,

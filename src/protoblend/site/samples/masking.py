@@ -6,6 +6,7 @@ Without the secret, an observer cannot compute it for a guess.
 
     step      needs the secret  an observer cannot remove it by
     noise     yes               publishing a row in many different blocks
+    common    in part           averaging over features that follow from each other
     weights   no                averaging over correlated features, or over deleted states
     rounding  yes               subtracting uploads
 
@@ -14,7 +15,6 @@ Variances are relative to that of the rows of a block. See journal/keyed-masking
 
 import functools
 import hashlib
-import os
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -23,12 +23,12 @@ import numpy as np
 from protoblend.site.arrays import Booleans, Floats, Integers, Rows
 from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE, NORMAL_NOISE
 
-SECRET_VARIABLE = "PROTOBLEND_MASK_SECRET"
-_PROCESS_SECRET = os.urandom(32)
 # By noise level.
 _ROW_VARIANCES = (0.0, 1 / 4, 2.0)
 # One row of a block gives up this weight, and all three share it.
 _MOVED_WEIGHT = 0.9
+# The deviations of the secret and the public noise along a common factor, relative to a row's.
+_COMMON_SECRET_SCALE, _COMMON_PUBLIC_SCALE = 0.6, 0.3
 # Equal blocks have equal masks, which would bias a prototype. The square of the masks' sum is at
 # most this many times that of independent masks.
 _MAX_COHERENCE = 16
@@ -60,12 +60,6 @@ class Blocks(NamedTuple):
     noise_levels: Integers
 
 
-def get_default_secret() -> bytes:
-    """Return the secret for a new state: from `SECRET_VARIABLE`, or else a random one."""
-    value = os.environ.get(SECRET_VARIABLE)
-    return hashlib.sha256(os.fsencode(value)).digest() if value else _PROCESS_SECRET
-
-
 def mask_sum(
     exact_sum: Floats,
     blocks: Blocks,
@@ -81,14 +75,19 @@ def mask_sum(
     if not (is_masked := levels != NO_NOISE).any():
         return exact_sum
     feature_count, variances = rows.shape[2], rows.var(axis=1, ddof=1)
-    # One of three choices says little about a block. Without a secret, it survives a deletion.
-    weights = _choose_weights(rows, variances, _compute_row_noise(blocks, variances, 0, b""))
+    # It survives a lost secret, and decides only what says little about a block: one of three
+    # choices, and a part of one common factor.
+    public_noise = _compute_row_noise(blocks, variances, 0, b"")
+    weights = _choose_weights(rows, variances, public_noise)
     # Other weights for a block that an earlier version published would split it, and so would
     # weights that depend on the encoder.
     weights *= ((levels == NORMAL_NOISE) * np.sqrt(sample_counts.mean(axis=1)))[:, None]
     # A repeated row counts once, so that a frequent row's noise cannot dominate the prototype.
     noise = _compute_row_noise(blocks, variances, len(exact_sum) if encode else 0, secret)
     noise, embedding_noise = noise[..., :feature_count], noise[..., feature_count:]
+    noise += _compute_common_noise(
+        rows, variances, _COMMON_SECRET_SCALE * noise + _COMMON_PUBLIC_SCALE * public_noise
+    )
     noise *= np.sqrt(variances)[:, None]
     if encode:
         rows, noise = _encode_noise(rows, noise, embedding_noise, encode)
@@ -185,6 +184,17 @@ def _generate_values(seed: bytes, count: int) -> Floats:
     """Return `count` uniform values from -1 to 1."""
     # `numpy.random` may change its values between versions, and takes 3 MB to import.
     return np.asarray(np.frombuffer(hashlib.shake_128(seed).digest(2 * count), "<i2") / 2**15)
+
+
+def _compute_common_noise(rows: Floats, variances: Floats, noise: Floats) -> Floats:
+    """Give `noise` the correlations of its block, as far as the block's rows lie on one line."""
+    points = rows - rows.mean(axis=1, keepdims=True)
+    points /= np.sqrt((BLOCK_SIZE - 1) * np.where(variances, variances, np.inf))[:, None]
+    transposed, counts = points.swapaxes(1, 2), np.count_nonzero(variances, axis=1).clip(min=1)
+    # 1 for proportional features, and near 0 for many independent ones.
+    collinearities = 2 * np.square(points @ transposed).sum(axis=(1, 2)) / np.square(counts) - 1
+    scales = np.square(collinearities) * (1 - 1 / counts) / np.sqrt(counts)
+    return np.asarray(scales[:, None, None] * (noise @ transposed @ points))
 
 
 def _choose_weights(rows: Floats, variances: Floats, noise: Floats) -> Floats:

@@ -45,7 +45,7 @@ from protoblend.site.samples.label_log import (
     WITHDRAWN,
     LabelLog,
 )
-from protoblend.site.samples.masking import get_default_secret
+from protoblend.site.samples.mask_secret import get_default_secret
 
 WINDOW_SIZE = 2048
 # A block's life is extended by a pseudorandom number of samples, up to this many windows. The

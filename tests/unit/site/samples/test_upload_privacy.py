@@ -1,6 +1,7 @@
 """No series of uploads reveals a sample, or more than one unlabelled mean a day."""
 
 import itertools
+import os
 import subprocess
 import sys
 from collections import defaultdict
@@ -86,7 +87,7 @@ def test_corrections_and_resets_reveal_no_more_than_one_block(monkeypatch, event
     assert observer.compute_min_error() > 0.75
 
 
-DELETED_SECRET = expect_failure("deleted_states_average_mask: each new state has another secret")
+DELETED_SECRET = expect_failure("deleted_states_average_mask: a wiped device has another secret")
 
 
 @pytest.mark.parametrize("keeps_secret", [True, pytest.param(False, marks=DELETED_SECRET)])
@@ -184,12 +185,9 @@ def test_deletions_reveal_no_common_factor_of_rows_in_many_blocks():
     assert measure_error(HISTORIES["35 deletions, 7 rows"], "common factor", range(8)) > 0.3
 
 
-@expect_failure("common_factor_after_reroundings: the mask of some rows is small in that direction")
 def test_many_deletions_reveal_no_common_factor_of_three_fixed_sets_of_rows():
     error = measure_error(HISTORIES["100 deletions, rerounded"], "common factor", range(3))
-    assert error > 0.3
-    with check_promise():
-        assert error > 0.35
+    assert error > 0.35
 
 
 @pytest.mark.parametrize(
@@ -222,20 +220,34 @@ def test_derived_columns_tell_no_more_guessable_blocks_apart_than_their_exact_me
     assert rate < exact_rate
 
 
-@expect_failure("proportional_columns_identify_blocks: many columns show the size of the mask")
 def test_32_proportional_columns_of_10_values_tell_no_more_blocks_apart_than_their_exact_means():
     rows = list_rows(range(1, 11), 1) * np.arange(1, 33)
     rate, exact_rate = measure_identification(rows, create_encoder(32), 60)
-    with check_promise():
-        assert rate < exact_rate
+    assert rate < exact_rate
 
 
-def test_each_process_has_another_secret_by_default(monkeypatch):
-    monkeypatch.delenv("PROTOBLEND_MASK_SECRET")
-    code = "from protoblend.site.samples.masking import *; print(get_default_secret().hex())"
-    secret = bytes.fromhex(subprocess.check_output([sys.executable, "-c", code], text=True))
-    assert len(secret) == 32
-    assert secret != SiteModel(create_encoder(1)).sample_store.mask_secret
+def build_prototypes_in_process(home, **environment):
+    """Return those of a new state, in a new process without a configured secret."""
+    code = (
+        "import protoblend; model = protoblend.SiteModel(protoblend.create_encoder(2));"
+        "model.add_samples([[1, 2], [3, 5], [4, 9]], [1] * 3);"
+        "print(model.build_upload().prototypes)"
+    )
+    defaults = {"HOME": str(home), "XDG_STATE_HOME": "", "PROTOBLEND_MASK_SECRET": ""}
+    environment = os.environ | defaults | environment
+    return subprocess.check_output([sys.executable, "-c", code], env=environment)
+
+
+def test_device_keeps_its_own_secret_when_the_state_is_deleted(tmp_path):
+    expected = build_prototypes_in_process(tmp_path)
+    assert build_prototypes_in_process(tmp_path) == expected
+    assert (tmp_path / ".local/state/protoblend/mask-secret").stat().st_mode & 0o077 == 0
+    assert build_prototypes_in_process(tmp_path, XDG_STATE_HOME=str(tmp_path / "new")) != expected
+
+
+def test_each_process_has_another_secret_if_none_can_be_saved(tmp_path):
+    (home := tmp_path / "file").touch()
+    assert build_prototypes_in_process(home) != build_prototypes_in_process(home)
 
 
 def test_state_keeps_its_secret_through_restarts_resets_and_backups(tmp_path, monkeypatch):
