@@ -80,7 +80,7 @@ class HoldDetector:
     @cached_property
     def _alignments(self) -> list[Callable[[Floats, Floats], Floats]]:
         """The changes that a held measurement may have, judged by up to 64 blocks."""
-        if len(self._alignment_indices) < _MIN_DISTINCT_COUNT:
+        if len(self._alignment_indices) < _MIN_DISTINCT_COUNT or len(self._site_rows) < BLOCK_SIZE:
             return []
         rows = self._site_rows[:: len(self._site_rows) // 64 + 1].astype(np.float64)
         first, second = rows[:, 0], rows[:, 1]

@@ -123,6 +123,11 @@ def test_ordinary_rows_are_published(name, row_count):
     assert compute_error(prototype, rows.mean(axis=0)) < 1.5 * np.sqrt(rows.var(0).mean() / count)
 
 
+def test_only_block_of_a_site_may_have_two_proportional_rows():
+    rows = np.array([[1, 1], [1, 3], [2, 2]]) @ NOISE[:2]
+    assert publish_rows(create_model(0), rows)[0] == 3
+
+
 @pytest.mark.parametrize("deviation", [0, 0.01])
 def test_quiet_class_beside_noisy_ones_keeps_its_precision(deviation):
     rows = np.abs(draw_rows(30, deviation=deviation) - MEANS)
