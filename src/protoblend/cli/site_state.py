@@ -222,6 +222,7 @@ def _submit_labels(
     import msgspec
 
     from protoblend.csv_input.times import format_time
+    from protoblend.site.labels import encode_time_zone
     from protoblend.site.state.remote_calls import submit_labels
 
     _require_site_state(state_directory)
@@ -230,6 +231,7 @@ def _submit_labels(
         is_wall_clock=row_zone not in (None, UTC),
         has_utc_rows=row_zone == UTC,
         requires_match=True,
+        row_time_zone=encode_time_zone(row_zone) if row_zone else None,
     )
     if (result := submit_labels(state_directory, labels)) is None:
         raise ExpectedError(

@@ -3,7 +3,8 @@
 import itertools
 import math
 import os
-from datetime import UTC, datetime, tzinfo
+import zoneinfo
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
@@ -57,6 +58,8 @@ class LabelPeriods(msgspec.Struct, frozen=True):
     has_open_ends: bool = False
     # Whether the import changes nothing if none of its labels matches a row.
     requires_match: bool = False
+    # The zone that the user has stated for the rows. See `encode_time_zone`.
+    row_time_zone: str | int | None = None
 
     def __post_init__(self) -> None:
         if len(self.periods) != len(self.labels):
@@ -170,6 +173,37 @@ def convert_from_wall_clock(times: Floats, time_zone: tzinfo) -> Floats:
     clock_times = (datetime.fromtimestamp(900 * step, UTC) for step in steps.tolist())
     starts = np.array([time.replace(tzinfo=time_zone).timestamp() for time in clock_times])
     return np.asarray(times + (starts - 900 * steps)[indices])
+
+
+def convert_to_clock_times(times: Floats, time_zone: tzinfo) -> Floats:
+    """Invert `convert_from_wall_clock`. The second pass of a repeated hour becomes its end."""
+    steps, indices = np.unique(np.nan_to_num(times).clip(1e6, 1e11) // 900, return_inverse=True)
+    offsets, min_times = np.zeros(len(steps)), np.full(len(steps), -np.inf)
+    for index, start in enumerate((900 * steps).tolist()):
+        end = start
+        while (time := datetime.fromtimestamp(end, time_zone)).fold:
+            end += 900
+        offsets[index] = time.replace(tzinfo=UTC).timestamp() - end
+        if end > start:
+            min_times[index] = end + offsets[index]
+    return np.asarray(np.maximum(times + offsets[indices], min_times[indices]))
+
+
+def encode_time_zone(time_zone: tzinfo) -> str | int:
+    """Return the name of `time_zone` in tzdata, or its fixed offset in seconds."""
+    if isinstance(time_zone, zoneinfo.ZoneInfo):
+        return time_zone.key
+    return int((time_zone.utcoffset(None) or timedelta()).total_seconds())
+
+
+def decode_time_zone(value: str | int | None) -> tzinfo | None:
+    """Invert `encode_time_zone`. Returns None if this device does not know the zone."""
+    try:
+        if isinstance(value, int):
+            return timezone(timedelta(seconds=value))
+        return zoneinfo.ZoneInfo(value) if value else None
+    except (ValueError, OverflowError, OSError, zoneinfo.ZoneInfoNotFoundError):
+        return None
 
 
 def select_samples(

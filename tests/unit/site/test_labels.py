@@ -5,6 +5,7 @@ import io
 import os
 import threading
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 import msgspec
 import numpy as np
@@ -13,8 +14,14 @@ import pytest
 from protoblend import StateError, create_encoder
 from protoblend.csv_input.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
-from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, LabelPeriods, create_periods
+from protoblend.site.labels import (
+    SAMPLES_PER_LABEL_AND_HOUR,
+    LabelPeriods,
+    convert_to_clock_times,
+    create_periods,
+)
 from protoblend.site.state import maintenance, remote_calls
+from protoblend.site.state.label_table import LabelTable
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
 from tests.support.cluster import run_cli, wait_until
@@ -274,6 +281,53 @@ async def test_rows_without_an_offset_stay_correctable_once_the_agent_gets_their
     with SiteStore(tmp_path / "state") as store:
         _, labels, times = store.model.get_samples()
     assert (times.tolist(), labels.tolist()) == (TIMES[:18].tolist(), COUNTS[:18].tolist())
+
+
+@pytest.mark.parametrize(
+    ("first_zone", "second_zone", "second_offset_seconds", "is_converted"),
+    [
+        ("Asia/Kolkata", None, 19800, True),
+        ("+05:30", None, 19800, True),
+        # The sensor's clock is set to UTC at the same time.
+        ("Asia/Kolkata", None, 0, False),
+        (None, "UTC", 0, True),
+        (None, "+05:00", 18000, False),
+    ],
+)
+async def test_a_change_of_the_zone_option_moves_no_label_to_other_rows(
+    call_agent, tmp_path, first_zone, second_zone, second_offset_seconds, is_converted
+):
+    def import_file(labels, *options):
+        lines = "".join(f"{time},{label}\n" for time, label in zip(STARTS, labels, strict=True))
+        (path := tmp_path / "staff.csv").write_text("time,label\n" + lines)
+        run_cli("site", "label", path, "--state", tmp_path / "state", *options)
+
+    async def record_rows(rows, offset_seconds, zone):
+        times = (TIMES[rows] + offset_seconds).astype("M8[s]")
+        times = np.char.add(times.astype(str), "Z") if zone == "UTC" else times
+        options = ["--time-zone", zone] if zone and zone != "UTC" else []
+        await call_agent(format_rows(FEATURES[rows], time=times), *options)
+
+    await record_rows(slice(-1), 19800, first_zone)
+    import_file([0, 13, "", ""], *([] if first_zone else ["--row-time-zone", "Asia/Kolkata"]))
+    await record_rows(slice(-1, None), second_offset_seconds, second_zone)
+    row_zone = "Asia/Kolkata" if second_offset_seconds else "UTC"
+    import_file([0, 1, 2, 3], *([] if second_zone else ["--row-time-zone", row_zone]))
+    with SiteStore(tmp_path / "state") as store:
+        features, labels, _ = store.model.get_samples()
+    labels_by_row = dict(zip(map(bytes, features), labels.tolist(), strict=True))
+    expected = COUNTS.tolist() if is_converted else [*6 * [0], *6 * [13], *11 * [None], 3]
+    assert [labels_by_row.get(bytes(row)) for row in FEATURES] == expected
+
+
+def test_statements_keep_their_order_in_the_clock_times_of_a_repeated_hour():
+    # The clocks of Paris show 02:00 one and two hours later.
+    start, zone = 1792882800, ZoneInfo("Europe/Paris")
+    starts = start + 1800.0 * np.arange(8)
+    table = LabelTable().add_import(create_periods(starts, range(8), starts + 1800, 900, "a"))
+    table = table.convert_times(lambda times: convert_to_clock_times(times, zone))
+    labels = table.find_labels(starts[:6] + 7200)["label"]
+    assert labels.tolist() == [0, 1, 2, 3, 6, 7]
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ import logging
 import math
 import time
 from collections.abc import Sequence
+from datetime import tzinfo
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +16,9 @@ from protoblend.csv_input.rows import COUNTER_ROW_COUNT, Row, RowReader, find_co
 from protoblend.csv_input.times import TimeKind, format_time
 from protoblend.site.agent.output import Count, CountFormatter
 from protoblend.site.agent.repeated_hours import RepeatedHourTracker
+from protoblend.site.agent.zone_change import check_saved_zone, select_zone_of_naive_rows
 from protoblend.site.errors import StateError
+from protoblend.site.labels import decode_time_zone, encode_time_zone
 from protoblend.site.site import Site
 from protoblend.site.state.store import SiteStore
 
@@ -166,7 +169,7 @@ class RowProcessor:
                 "a time, or flush each row",
             )
         if self._time_kind is None and kind in (TimeKind.ABSOLUTE, TimeKind.NAIVE):
-            self._set_time_kind(kind)
+            self._set_time_kind(kind, seconds)
         if kind is self._time_kind and not fold_seconds:
             return seconds
         name = reader.time_name or ""
@@ -190,9 +193,26 @@ class RowProcessor:
             _logger.warning("later labels cannot match rows like row %d: %s", row.number, cause)
         return math.nan
 
-    def _set_time_kind(self, kind: TimeKind) -> None:
+    def _set_time_kind(self, kind: TimeKind, seconds: float) -> None:
         """Later labels need it, so it must be on disk before the rows are."""
         self._time_kind, is_naive = kind, kind is TimeKind.NAIVE
         if is_naive != self._store.settings.has_naive_times:
             with contextlib.suppress(StateError):
-                self._site.set_naive_times(is_naive, self._reader.options.time_zone)
+                self._site.set_naive_times(is_naive, self._select_time_zone(is_naive, seconds))
+        if zone := self._reader.options.time_zone:
+            self._store.settings.row_time_zone = encode_time_zone(zone)
+
+    def _select_time_zone(self, is_naive: bool, seconds: float) -> tzinfo | None:
+        """Return the zone by which to convert the recorded rows, given the next row's `seconds`."""
+        history, reader = self._store.row_history, self._reader
+        zone = decode_time_zone(self._store.settings.row_time_zone)
+        if not is_naive:
+            return select_zone_of_naive_rows(seconds, reader.options.time_zone, zone)
+        with contextlib.suppress(OSError):
+            if (
+                history
+                and zone
+                and check_saved_zone(seconds, history.read_times(), zone, reader.is_file)
+            ):
+                return zone
+        return None

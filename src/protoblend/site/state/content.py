@@ -43,6 +43,8 @@ class SiteSettings(msgspec.Struct):
     awaits_receipt: bool = False
     # Whether the agent's rows have times without an offset, which it records as UTC.
     has_naive_times: bool = False
+    # The zone that was last stated for times without an offset. See `encode_time_zone`.
+    row_time_zone: str | int | None = None
     # The values of the cluster's space definitions, by key.
     definitions: dict[str, str] = {}
     # What was applied to the user's encoder, and that encoder's space.

@@ -46,6 +46,8 @@ def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
         if is_matched.any() or not (label_count and labels.requires_match):
             table = update.table.add_import(labels, update.week_start, store.requested_starts)
             changed_count = update.apply_table(table, rows)
+            if store.settings.has_naive_times and labels.periods:
+                store.settings.row_time_zone = labels.row_time_zone
             is_other = table.find_labels(rows.times)["label"] != line_labels[line_indices]
             if replaced_count := np.count_nonzero(is_labelled & is_other):
                 _logger.warning(

@@ -170,6 +170,7 @@ class LabelTable:
             # The period of a single row must stay longer than 0.
             is_point = statements["end"] == np.nextafter(statements["start"], np.inf)
             items["end"][is_point] = np.nextafter(items["start"][is_point], np.inf)
+            items = items[items["start"] < items["end"]]
             table = table.overwrite_statements(source, [items[items["start"].argsort()]])
         spans = {name: convert(np.array(span)).tolist() for name, span in self.latest_spans.items()}
         return replace(table, latest_spans={name: tuple(span) for name, span in spans.items()})

@@ -32,7 +32,7 @@ from protoblend.site.encoder import (
     is_untrained_encoder,
 )
 from protoblend.site.errors import StateError, validate_process
-from protoblend.site.labels import convert_from_wall_clock
+from protoblend.site.labels import convert_from_wall_clock, convert_to_clock_times
 from protoblend.site.model import SiteModel
 from protoblend.site.model.estimator import compute_tags_digest
 from protoblend.site.state.content import SiteContent, SiteSettings
@@ -138,14 +138,16 @@ class SiteStore(SiteContent):
     def set_naive_times(self, has_naive_times: bool, time_zone: tzinfo | None = None) -> None:
         """The next save converts recorded rows of the other kind of time, or else retires them.
 
-        `time_zone` is that of the recorded times without an offset.
+        `time_zone` is that of the times without an offset, which are the recorded or the next ones.
         """
         if has_naive_times == self.settings.has_naive_times:
             return
         self.settings.has_naive_times = has_naive_times
-        if self.model and time_zone and not has_naive_times:
-            self._convert_times(functools.partial(convert_from_wall_clock, time_zone=time_zone))
+        if self.model and time_zone:
+            convert = convert_to_clock_times if has_naive_times else convert_from_wall_clock
+            self._convert_times(functools.partial(convert, time_zone=time_zone))
         elif self.model:
+            self.settings.row_time_zone = None
             if self.row_arrival_times:
                 _logger.warning(
                     "the rows' times %s an offset now, so no label matches the earlier rows",
