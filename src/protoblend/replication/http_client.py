@@ -226,8 +226,12 @@ class HttpClient:
         await asyncio.wait([lookup], timeout=_CONNECT_HEDGE_DELAY_SECONDS if known else None)
         if known and not (lookup.done() and lookup.exception() is None):
             return known
-        self._known_addresses[host] = lookup.result()
         return lookup.result()
+
+    async def _refresh_addresses(self, host: str) -> list[str]:
+        """An answer also counts if it arrives after every caller has stopped waiting."""
+        addresses = self._known_addresses[host] = await _resolve_host(host)
+        return addresses
 
     def _look_up_addresses(self, host: str) -> asyncio.Task[list[str]]:
         """Calls share a lookup, so those to a stopped node do not flood the resolver."""
@@ -236,8 +240,9 @@ class HttpClient:
             expiry_time, lookup = self._lookups[host]
             if not lookup.done() or (now < expiry_time and not lookup.exception()):
                 return lookup
-        self._lookups[host] = now + _ADDRESS_CACHE_SECONDS, spawn_task(_resolve_host(host))
-        return self._lookups[host][1]
+        lookup = spawn_task(self._refresh_addresses(host))
+        self._lookups[host] = now + _ADDRESS_CACHE_SECONDS, lookup
+        return lookup
 
 
 def _create_connection_error(error: OSError) -> UnavailableError:

@@ -160,6 +160,23 @@ async def test_the_last_addresses_outlast_an_outage_of_the_dns(script, monkeypat
     assert len(script.connections) == 2
 
 
+async def test_a_lookup_that_outlasts_its_callers_replaces_the_last_addresses(script, monkeypatch):
+    async def resolve_host(host):
+        return await answers.get()
+
+    monkeypatch.setattr(http_client, "_ADDRESS_CACHE_SECONDS", 0)
+    monkeypatch.setattr(http_client, "_resolve_host", resolve_host)
+    answers, get_addresses = asyncio.Queue(), script.client._get_addresses
+    answers.put_nowait(["127.0.0.2"])
+    for _ in range(2):
+        assert await get_addresses("moved") == ["127.0.0.2"]
+    answers.put_nowait(["127.0.0.3"])
+    await wait_until(answers.empty)
+    assert await get_addresses("moved") == ["127.0.0.3"]
+    answers.put_nowait(["127.0.0.3"])
+    await wait_until(answers.empty)
+
+
 async def test_a_handshake_with_a_paused_server_frees_the_body_without_a_collection(script):
     class Body(bytearray):
         """Unlike `bytes`, this supports weak references."""
