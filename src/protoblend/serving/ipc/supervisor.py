@@ -42,8 +42,11 @@ _MIN_PROGRESS_SECONDS = 0.005
 # The kernel kills a child when the thread that started it ends. This thread never ends.
 _executor = ThreadPoolExecutor(1, "child-parent")
 _children: list["ChildProcess"] = []
-# A killed child remains for as long as one of its threads waits for a disk.
-_killed_children: list["ChildProcess"] = []
+# A killed child remains for as long as one of its threads waits for a disk. Each is mapped to the
+# task that started it.
+_killed_children: dict["ChildProcess", asyncio.Task[object] | None] = {}
+# For each `restart_child` task. These keep their memory, and each successor may block likewise.
+_MAX_KILLED_COUNT = 2
 
 
 class _Parent(msgspec.Struct, kw_only=True):
@@ -129,6 +132,21 @@ async def restart_child(run_process: Callable[[], Awaitable[None]]) -> NoReturn:
         delay_seconds = max(2 * delay_seconds, _MIN_RESTART_DELAY_SECONDS)
         delay_seconds = min(delay_seconds, _MAX_RESTART_DELAY_SECONDS)
         await asyncio.sleep(delay_seconds)
+        await _wait_for_killed_children()
+
+
+async def _wait_for_killed_children() -> None:
+    """Return once fewer than `_MAX_KILLED_COUNT` of this task's killed children remain."""
+    task = asyncio.current_task()
+
+    def list_children() -> list[ChildProcess]:
+        return [child for child, owner in _killed_children.items() if owner is task]
+
+    if len(children := list_children()) >= _MAX_KILLED_COUNT:
+        name, pids = children[0].name, [child.pid for child in children]
+        logger.warning("the next %s starts once one of the killed processes %s exits", name, pids)
+    while len(list_children()) >= _MAX_KILLED_COUNT:
+        await asyncio.sleep(_MIN_RESTART_DELAY_SECONDS)
 
 
 @contextlib.asynccontextmanager
@@ -177,14 +195,14 @@ async def start_child(
         finally:
             process.kill()
             _children.remove(child)
-            _killed_children.append(child)
+            _killed_children[child] = asyncio.current_task()
             spawn_task(_reap_child(child, process))
 
 
 async def _reap_child(child: ChildProcess, process: subprocess.Popen[bytes]) -> None:
     while (status := process.poll()) is None:
         await asyncio.sleep(_MIN_RESTART_DELAY_SECONDS)
-    _killed_children.remove(child)
+    del _killed_children[child]
     logger.warning("%s %d ended with status %d", child.name, child.pid, status)
 
 

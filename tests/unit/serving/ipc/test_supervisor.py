@@ -57,6 +57,35 @@ async def test_a_killed_child_that_does_not_exit_loses_its_connection(monkeypatc
     await wait_until(lambda: not supervisor.has_killed_child("stuck"))
 
 
+async def test_killed_children_that_do_not_exit_do_not_accumulate(monkeypatch, caplog):
+    """Each of the two loops, like those of two front ends, has its own limit."""
+
+    def start_process(*arguments, **options):
+        processes.append(Mock(pid=len(processes), poll=Mock(return_value=None)))
+        return processes[-1]
+
+    async def run_process():
+        async with supervisor.start_child("stuck", "", Mock(directory="", config=None)) as started:
+            started[1].close()
+
+    processes = []
+    monkeypatch.setattr(supervisor, "subprocess", Mock(Popen=MagicMock(side_effect=start_process)))
+    tasks = [asyncio.create_task(supervisor.restart_child(run_process)) for _ in range(2)]
+    try:
+        await wait_until(lambda: caplog.text.count("the next stuck") == 2 or len(processes) > 4)
+        assert len(processes) == 4
+        processes[0].poll.return_value = -9
+        await wait_until(lambda: caplog.text.count("the next stuck") == 3)
+        assert len(processes) == 5
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        for process in processes:
+            process.poll.return_value = -9
+    await wait_until(lambda: not supervisor.has_killed_child("stuck"))
+
+
 async def test_the_delay_grows_while_children_end_at_once(monkeypatch):
     durations, times = iter([0] * 6 + [60, 0]), [0.0]
 
