@@ -42,32 +42,9 @@ class Uploader:
 
     async def send_upload(self, build_upload: Callable[[], Upload | Awaitable[Upload]]) -> Receipt:
         """Return once an upload is the site's highest sequence in the round that accepted it."""
+        replaced = self._state.outbox.queued
         async with self._lock:
-            outcome = await self._request_receipt(is_lookup=True)
-            refusal_counts: collections.Counter[int] = collections.Counter()
-            while True:
-                round_number, algorithm_version = await self._schedule.get_open_round()
-                built = build_upload()
-                upload = await built if isinstance(built, Awaitable) else built
-                upload = downgrade_upload(upload, algorithm_version)
-                if receipt := self._get_effective_receipt(round_number, upload):
-                    # The cached round may have been closed early.
-                    current = await self._schedule.fetch_current_round()
-                    if not self._get_effective_receipt(current.round, upload):
-                        continue
-                    if outcome == Acknowledged(receipt) or await self._is_held(receipt, upload):
-                        await self.queue_upload(None)
-                        return receipt
-                await self._save_pending(round_number, upload)
-                outcome = await self._request_receipt(is_lookup=False)
-                receipt = self._get_effective_receipt(round_number, upload)
-                if receipt and outcome == Acknowledged(receipt):
-                    return receipt
-                # One refusal in a round is routine. More mean that a clone competes for sequences.
-                if refusal_count := refusal_counts[round_number]:
-                    cap_seconds = timing.REFUSED_BACKOFF_CAP_SECONDS
-                    await asyncio.sleep(timing.draw_backoff_seconds(refusal_count, cap_seconds))
-                refusal_counts[round_number] += 1
+            return await self._send_upload(build_upload, replaced)
 
     async def queue_upload(self, upload: Upload | None) -> None:
         """Keep `upload` for `flush_outbox`, unless it is the pending one."""
@@ -76,11 +53,42 @@ class Uploader:
             await self._state.save_outbox(msgspec.structs.replace(outbox, queued=queued))
 
     async def flush_outbox(self) -> Acknowledged | Discarded | None:
-        if (queued := self._state.outbox.queued) is not None:
-            return Acknowledged(await self.send_upload(lambda: queued))
         async with self._lock:
+            if (queued := self._state.outbox.queued) is not None:
+                return Acknowledged(await self._send_upload(lambda: queued, queued))
             outcome = await self._request_receipt(is_lookup=True)
             return outcome or await self._request_receipt(is_lookup=False)
+
+    async def _send_upload(
+        self, build_upload: Callable[[], Upload | Awaitable[Upload]], replaced: Upload | None
+    ) -> Receipt:
+        """Needs the lock. Another queued upload than `replaced` is newer than this call."""
+        outcome = await self._request_receipt(is_lookup=True)
+        refusal_counts: collections.Counter[int] = collections.Counter()
+        while True:
+            round_number, algorithm_version = await self._schedule.get_open_round()
+            built = build_upload()
+            upload = await built if isinstance(built, Awaitable) else built
+            upload = downgrade_upload(upload, algorithm_version)
+            if receipt := self._get_effective_receipt(round_number, upload):
+                # The cached round may have been closed early.
+                current = await self._schedule.fetch_current_round()
+                if not self._get_effective_receipt(current.round, upload):
+                    continue
+                if outcome == Acknowledged(receipt) or await self._is_held(receipt, upload):
+                    if self._state.outbox.queued is replaced:
+                        await self.queue_upload(None)
+                    return receipt
+            await self._save_pending(round_number, upload, replaced)
+            outcome = await self._request_receipt(is_lookup=False)
+            receipt = self._get_effective_receipt(round_number, upload)
+            if receipt and outcome == Acknowledged(receipt):
+                return receipt
+            # One refusal in a round is routine. More mean that a clone competes for sequences.
+            if refusal_count := refusal_counts[round_number]:
+                cap_seconds = timing.REFUSED_BACKOFF_CAP_SECONDS
+                await asyncio.sleep(timing.draw_backoff_seconds(refusal_count, cap_seconds))
+            refusal_counts[round_number] += 1
 
     def _get_effective_receipt(self, round_number: int, upload: Upload) -> Receipt | None:
         sequence = self._state.get_highest_sequence(round_number)
@@ -94,12 +102,17 @@ class Uploader:
         )
         return (await self._dispatcher.send_request(request)).receipt == receipt
 
-    async def _save_pending(self, round_number: int, upload: Upload) -> None:
+    async def _save_pending(
+        self, round_number: int, upload: Upload, replaced: Upload | None
+    ) -> None:
         outbox = self._state.outbox
         sequence = self._state.get_highest_sequence(round_number)
         if (outbox.round, outbox.sequence, outbox.pending) != (round_number, sequence, upload):
             sequence += 1
-        await self._state.save_outbox(Outbox(round_number, sequence, upload, outbox.last_receipt))
+        queued = None if outbox.queued is replaced else outbox.queued
+        await self._state.save_outbox(
+            Outbox(round_number, sequence, upload, outbox.last_receipt, queued=queued)
+        )
 
     async def _request_receipt(self, *, is_lookup: bool) -> Acknowledged | Discarded | None:
         """Look up or send the pending upload. Return None if its outcome stays unknown."""
@@ -119,7 +132,7 @@ class Uploader:
         except AuthenticationError:
             raise
         except RequestRefusedError:
-            await self._state.save_outbox(msgspec.structs.replace(outbox, pending=None))
+            await self._state.save_outbox(msgspec.structs.replace(self._state.outbox, pending=None))
             raise
         if answer.code == ErrorCode.RECEIPT_NOT_FOUND:
             # An earlier attempt may still be committing, so the key stays taken.

@@ -233,9 +233,9 @@ async def test_token_function_is_called_for_every_request(create_client, uploads
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
-async def test_an_offline_upload_stays_in_the_outbox(
-    cluster, client, create_client, uploads, is_replaced
-):
+async def test_an_offline_upload_stays_in_the_outbox(cluster, create_client, uploads, is_replaced):
+    # It does not know the open round.
+    client = create_client()
     cluster.set_fault(never_answer)
     with pytest.raises(ClusterUnavailableError):
         await client.send_upload(uploads[0], timeout_seconds=0.2)
@@ -246,3 +246,34 @@ async def test_an_offline_upload_stays_in_the_outbox(
     assert isinstance(await restarted.flush_outbox(), Acknowledged) != is_replaced
     assert await restarted.flush_outbox() is None
     assert list(cluster.uploads.values()) == [uploads[is_replaced]]
+
+
+async def test_flush_does_not_send_a_queued_upload_after_a_newer_one(
+    cluster, create_client, uploads
+):
+    client = create_client()
+    cluster.set_fault(never_answer)
+    with pytest.raises(ClusterUnavailableError):
+        await client.send_upload(uploads[0], timeout_seconds=0.2)
+    cluster.set_fault(None)
+    _, outcome = await asyncio.gather(client.send_upload(uploads[1]), client.flush_outbox())
+    assert outcome is None
+    assert list(cluster.uploads.values()) == [uploads[1]]
+
+
+async def test_an_earlier_call_keeps_a_newer_queued_upload(cluster, client, uploads):
+    is_building, can_finish = asyncio.Event(), asyncio.Event()
+
+    async def build_upload():
+        is_building.set()
+        await can_finish.wait()
+        return uploads[0]
+
+    task = asyncio.create_task(client.send_upload(build_upload))
+    await is_building.wait()
+    with pytest.raises(ClusterUnavailableError):
+        await client.send_upload(uploads[1], timeout_seconds=0.2)
+    can_finish.set()
+    await task
+    assert isinstance(await client.flush_outbox(), Acknowledged)
+    assert list(cluster.uploads.values()) == [uploads[0], uploads[1]]
