@@ -158,6 +158,7 @@ async def measure_sdk(local, admin, arguments):
         [(site_id, token)] = (await admin.change_sites([f"sdk-{feature_count}"])).items()
         options = {"ca": local.cluster.ca_path, "state_directory": local.directory / site_id}
         options["encoder"] = protoblend.create_encoder(feature_count)
+        options["feature_names"] = [f"f{index}" for index in range(feature_count)]
         labels = np.arange(WINDOW_ROW_COUNT) % 21
         with protoblend.Site(site_id, token, local.cluster.urls, **options) as site:
             site.add_samples(draw_features(labels, feature_count), labels)

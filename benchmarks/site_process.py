@@ -12,12 +12,14 @@ parser = argparse.ArgumentParser()
 for name in "site-id", "token-file", "ca", "url", "state", "tag":
     parser.add_argument(f"--{name}")
 arguments = parser.parse_args()
+feature_names = sys.stdin.readline().strip().split(",")[1:]
 with protoblend.Site(
     arguments.site_id,
     Path(arguments.token_file).read_text(),
     arguments.url,
     ca=arguments.ca,
-    encoder=protoblend.create_encoder(sys.stdin.readline().count(",")),
+    encoder=protoblend.create_encoder(len(feature_names)),
+    feature_names=feature_names,
     state_directory=arguments.state,
     tags=dict([arguments.tag.split("=")]),
 ) as site:

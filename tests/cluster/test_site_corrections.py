@@ -26,6 +26,7 @@ class Fleet:
         token = (await self.admin.change_sites([site_id]))[site_id]
         options = {"ca": self._cluster.ca_path, "state_directory": self._directory / site_id}
         options |= {"encoder": create_encoder(FEATURE_COUNT), "tags": {"room_type": room_type}}
+        options["feature_names"] = [f"f{index}" for index in range(FEATURE_COUNT)]
         return self._stack.enter_context(Site(site_id, token, self._cluster.urls, **options))
 
     async def open_peers(self, prefix, room_type, slope, site_count=6, label_offset=0):

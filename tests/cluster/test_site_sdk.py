@@ -92,6 +92,7 @@ async def test_site_without_labels_counts_from_its_first_blend(three_node_cluste
     random = np.random.default_rng(0)
     labels = np.tile(np.arange(4), 12)
     options = {"ca": cluster.ca_path, "encoder": create_encoder(8), "tags": {"room_type": "bus"}}
+    options["feature_names"] = list("abcdefgh")
     with contextlib.ExitStack() as stack:
         new_site, *peers = sites = [
             stack.enter_context(

@@ -20,6 +20,7 @@ async def test_site_that_asks_for_compact_blends_counts_with_float32(tmp_path):
     local, labels = LocalCluster(directory), np.tile(np.arange(4), 12)
     rng, cluster = np.random.default_rng(0), local.cluster
     options = {"ca": cluster.ca_path, "encoder": create_encoder(8), "tags": {"room_type": "bus"}}
+    options["feature_names"] = list("abcdefgh")
     with contextlib.ExitStack() as stack:
         stack.callback(print_node_logs, local)
         stack.callback(local.stop)

@@ -37,6 +37,7 @@ class Device:
 
     def open_site(self, **options):
         options = {"state_directory": self.state_directory, "ca": self._cluster.ca_path} | options
+        options["feature_names"] = [f"f{index}" for index in range(FEATURE_COUNT)]
         token, encoder = self.token_path.read_text, create_encoder(FEATURE_COUNT)
         return Site(self.site_id, token, self._cluster.urls, encoder=encoder, **options)
 

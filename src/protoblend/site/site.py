@@ -34,6 +34,7 @@ from protoblend.site.onnx_encoder import load_encoder
 from protoblend.site.options import SiteOptions
 from protoblend.site.rounds import RoundRunner
 from protoblend.site.samples.keys import SampleIds
+from protoblend.site.spaces import normalize_names, validate_column_order
 from protoblend.site.state.maintenance import run_maintenance
 from protoblend.site.state.migration import remove_learned_rows
 from protoblend.site.state.open_requests import RequestQuery
@@ -50,6 +51,10 @@ _MOVED_WARNING = (
     "the rows no longer match the labelled room, so the site has stopped publishing prototypes. "
     "If the device was moved, run `protoblend site reset`"
 )
+_UNNAMED_WARNING = (
+    "the site shares nothing and uses no new blend, because nothing shows that its columns are in "
+    "the order of other sites' columns. Pass feature_names, with a name for each column"
+)
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -64,9 +69,9 @@ class Site:
     site receives blends and reports their gain, but counts without them. No count exceeds
     `capacity`. Without `shares_unlabelled_mean`, only labelled rows affect an upload. Counting
     needs neither the network nor a writable disk. With `feature_names`, the site shares only with
-    sites that have these features, in any order; without them, only with sites that have none,
-    unless the encoder is trained. `renamed_features` maps saved names to their new ones. See
-    `AsyncSiteClient` for the other parameters.
+    sites that have these features, in any order; without them, it shares nothing unless the encoder
+    is trained. `renamed_features` maps saved names to their new ones. See `AsyncSiteClient` for the
+    other parameters.
 
     With a `JoinToken` as `token`, the site enrolls itself once. The cluster's settings for the site
     win over `tags`, `mode` and `capacity`.
@@ -100,9 +105,13 @@ class Site:
         encoder = load_encoder(encoder) if isinstance(encoder, str | PathLike) else encoder
         if (
             feature_names
-            and not len({*feature_names}) == len(feature_names) == encoder.feature_count
+            and not len({*normalize_names(feature_names)})
+            == len(feature_names)
+            == encoder.feature_count
         ):
-            raise ValueError(f"feature_names must be {encoder.feature_count} distinct names")
+            raise ValueError(
+                f"feature_names must be {encoder.feature_count} distinct names, ignoring case"
+            )
         site_id = _convert_text(site_id)
         tags = {_convert_text(key): _convert_text(value) for key, value in dict(tags or {}).items()}
         with raise_problems_as_value_errors():
@@ -119,6 +128,9 @@ class Site:
                 self._store.rename_features(renamed_features or {}, feature_names)
                 self._store.set_feature_names(feature_names)
             self._store.set_encoder(encoder)
+            if self._store.has_unnamed_columns:
+                _logger.warning(_UNNAMED_WARNING)
+                self._store.ignore_earlier_blends()
             self._state = SavedModel(self._store)
             with self._state.lock_model() as model:
                 model.shares_unlabelled_mean = shares_unlabelled_mean
@@ -136,6 +148,8 @@ class Site:
             raise
         self._background_rounds: Future[None] | None = None
         self._active_warnings: set[str] = set()
+        # Without names, those of the first data frame.
+        self._column_names = self._store.settings.feature_names
         self._loop = BackgroundLoop()
         self._loop.submit(run_maintenance(self._state, self._store))
 
@@ -189,6 +203,7 @@ class Site:
         use, and the next save that succeeds includes them.
         """
         self._store.validate_process()
+        self._validate_columns(features)
         with self._state.lock_model() as model:
             if self._store.legacy_row_digests and ids is None:
                 features, labels, times = remove_learned_rows(
@@ -230,7 +245,7 @@ class Site:
     def add_unlabelled_rows(self, features: ArrayLike, times: ArrayLike | None = None) -> None:
         """Adapt to unlabelled rows without counting them, as a site must before its first blend."""
         with self._state.lock_model() as model:
-            rows, seconds = _convert_rows(model, features, times)
+            rows, seconds = self._convert_rows(model, features, times)
             is_faulty = model.find_sensor_faults(rows)
             model.add_unlabelled_rows(rows)
             self._record_rows(model, rows, seconds, is_faulty)
@@ -251,6 +266,7 @@ class Site:
         """Return the inclusive bounds of each row's 80% interval. The counter does not adapt."""
         with self._state.lock_model() as model:
             _require_counter(model)
+            self._validate_columns(features)
             estimates = model.estimate_counts(features)
         is_faulty = estimates.status == "stuck"
         return _mask_counts(estimates.low, is_faulty), _mask_counts(estimates.high, is_faulty)
@@ -343,12 +359,29 @@ class Site:
     ) -> CountEstimates:
         with self._state.lock_model() as model:
             _require_counter(model)
-            rows, seconds = _convert_rows(model, features, times)
+            rows, seconds = self._convert_rows(model, features, times)
             estimates = model.count_rows(rows, in_order=in_order)
             is_faulty = estimates.status == "stuck"
             self._record_rows(model, rows, seconds, is_faulty)
         counts, low, high = (_mask_counts(values, is_faulty) for values in estimates)
         return CountEstimates(counts, low, high, estimates.status)
+
+    def _convert_rows(
+        self, model: SiteModel, features: ArrayLike, times: ArrayLike | None
+    ) -> tuple[NDArray[np.float32], NDArray[np.float64]]:
+        self._validate_columns(features)
+        rows = convert_features(features, model.encoder.feature_count)
+        times = np.full(len(rows), time.time()) if times is None else times
+        return rows, convert_times("times", times, len(rows))
+
+    def _validate_columns(self, features: ArrayLike) -> None:
+        """Check the order of a data frame. One of another width fails later."""
+        names = list(getattr(features, "columns", ()))
+        is_named = names and all(isinstance(name, str) for name in names)
+        if is_named and len(names) == self.encoder.feature_count:
+            self._column_names = self._column_names or names
+            if names != self._column_names:
+                validate_column_order(names, self._column_names)
 
     def _record_rows(
         self,
@@ -372,14 +405,6 @@ class Site:
         elif message not in self._active_warnings:
             self._active_warnings.add(message)
             _logger.warning(message)
-
-
-def _convert_rows(
-    model: SiteModel, features: ArrayLike, times: ArrayLike | None
-) -> tuple[NDArray[np.float32], NDArray[np.float64]]:
-    rows = convert_features(features, model.encoder.feature_count)
-    times = np.full(len(rows), time.time()) if times is None else times
-    return rows, convert_times("times", times, len(rows))
 
 
 def _convert_text(value: str) -> str:

@@ -82,6 +82,18 @@ def normalize_names(feature_names: Sequence[str]) -> list[str]:
     return [unicodedata.normalize("NFC", normalize_name(name)) for name in feature_names]
 
 
+def validate_column_order(column_names: Sequence[str], feature_names: Sequence[str]) -> None:
+    """Raises `ValueError` if a column has the name of the feature at another index."""
+    indices = {name: index for index, name in enumerate(normalize_names(feature_names))}
+    for index, name in enumerate(normalize_names(column_names)):
+        if indices.get(name, index) != index:
+            raise ValueError(
+                f"features has the column {column_names[index]!r} at index {index}; expected index "
+                f"{indices[name]}. Select the columns in the order {list(feature_names[:5])}"
+                + ("..." if len(feature_names) > 5 else "")
+            )
+
+
 def describe_encoder(encoder: Encoder) -> SpaceDefinition | None:
     """Return the definition that gives the encoder its name as a space, if it has a name."""
     return SpaceDefinition(encoder.name, "encoder", encoder.unique_space) if encoder.name else None

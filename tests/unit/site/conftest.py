@@ -7,6 +7,7 @@ import pytest
 from protoblend import AsyncSiteClient, Site, create_encoder, create_upload
 from protoblend.cli.main import create_app
 from protoblend.errors import ExpectedError
+from protoblend.site.encoder import is_untrained_encoder
 from tests.support.mock_cluster import SITE_ID, TOKEN, MockCluster, write_server_certificates
 
 
@@ -51,6 +52,9 @@ def create_site(cluster, tmp_path):
 
         def create(**overrides):
             options = {"encoder": create_encoder(8), "state_directory": tmp_path} | overrides
+            if is_untrained_encoder(options["encoder"]):
+                names = [f"f{index}" for index in range(options["encoder"].feature_count)]
+                options.setdefault("feature_names", names)
             site = Site(SITE_ID, TOKEN, cluster.urls, ca=cluster.ca_path, **options)
             return stack.enter_context(site)
 

@@ -74,7 +74,7 @@ async def test_site_without_names_counts_with_no_blend_of_another_column_order(
         return np.abs(site.predict(FEATURES[:, ::-1]) - LABELS).mean() if site.can_predict else 0
 
     assert await compute_mae("named", feature_names=NAMES[::-1]) < 0.3
-    mae = await compute_mae("nameless")
+    mae = await compute_mae("nameless", feature_names=None)
     assert mae < 0.3
 
 
@@ -256,7 +256,8 @@ async def test_site_that_shared_swapped_columns_without_names_stops_mixing_them(
     with monkeypatch.context() as patch:
         # Version 0.3.0 sent no definition for columns without names.
         patch.setattr("protoblend.site.spaces.is_untrained_encoder", lambda _: False)
-        with create_site(tags=BUS_TAGS) as site:
+        patch.setattr(SiteStore, "has_unnamed_columns", False)
+        with create_site(tags=BUS_TAGS, feature_names=None) as site:
             site.add_unlabelled_rows(10 + draw_features(np.tile(LABELS, 4), 1, 8)[:, order])
             await run_round(cluster, site)
             assert site.space == first.space
@@ -264,15 +265,45 @@ async def test_site_that_shared_swapped_columns_without_names_stops_mixing_them(
             if version == "0.3.1":
                 site._store.settings.definitions = dict(first._store.settings.definitions)
                 site._store.settings.legacy_space = site.space
-    await run_round(cluster, site := create_site(tags=BUS_TAGS))
+    await run_round(cluster, site := create_site(tags=BUS_TAGS, feature_names=None))
     assert site.space != first.space
     assert not site.can_predict
-    assert "pass feature_names" in caplog.text
+    assert "Pass feature_names" in caplog.text
     site.close()
     await run_round(
         cluster, site := create_site(tags=BUS_TAGS, feature_names=[NAMES[i] for i in order])
     )
     assert np.abs(site.predict(FEATURES[:, order]) - LABELS).mean() < 0.3
+
+
+@pytest.mark.usefixtures("labelled_buses")
+async def test_site_without_names_counts_but_shares_nothing(cluster, create_site, caplog):
+    with create_site(tags=BUS_TAGS, feature_names=None) as site:
+        assert "Pass feature_names" in caplog.text
+        site.add_unlabelled_rows(np.tile(FEATURES, (4, 1)))
+        assert (await run_round(cluster, site)).classes
+        assert not site.can_predict
+        site.add_samples(FEATURES, LABELS)
+        await run_round(cluster, site)
+        assert np.array_equal(site.predict(FEATURES), LABELS)
+    assert not any(upload.classes or upload.unlabelled_mean for upload in cluster.uploads.values())
+    await run_round(cluster, create_site(tags=BUS_TAGS, feature_names=NAMES))
+    assert cluster.uploads[max(cluster.uploads)].sample_counts == (12,) * 8
+
+
+@pytest.mark.usefixtures("labelled_buses")
+async def test_site_without_names_keeps_the_blend_of_an_earlier_release(
+    cluster, create_site, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(SiteStore, "has_unnamed_columns", False)
+        with create_site(tags=BUS_TAGS, feature_names=None) as site:
+            site.add_unlabelled_rows(np.tile(FEATURES, (4, 1)))
+            await run_round(cluster, site)
+    for _ in range(2):
+        with create_site(tags=BUS_TAGS, feature_names=None) as site:
+            await run_round(cluster, site)
+            assert np.abs(site.predict(FEATURES) - LABELS).mean() < 0.3
 
 
 async def test_renaming_every_feature_does_not_move_the_columns_of_saved_samples(create_site):

@@ -128,3 +128,31 @@ def test_untrained_encoder_with_other_names_gets_another_space(options):
     assert reordered.encode([[4, 1, 2]]).tolist() == planned.encode([[1, 2, 4]]).tolist()
     trained = Encoder(2 * encoder.weights)
     assert plan_encoder(trained, "xyz").space == trained.space
+
+
+class DataFrame:
+    """The interface that pandas and Polars share."""
+
+    def __init__(self, columns):
+        self.columns = list(columns)
+
+    def __array__(self, dtype=None, copy=None):
+        return FEATURES[:, :8]
+
+
+@pytest.mark.parametrize("names", [list("abcdefgh"), None])
+@pytest.mark.parametrize("method", ["predict", "predict_interval", "add_unlabelled_rows"])
+async def test_data_frame_in_another_column_order_is_refused(create_site, names, method):
+    site = create_site(feature_names=names)
+    assert site.add_samples(DataFrame("ABCDEFGH"), LABELS) == len(LABELS)
+    with pytest.raises(ValueError, match="'c' at index 1; expected index 2"):
+        getattr(site, method)(DataFrame("acbdefgh"))
+    with pytest.raises(ValueError, match="'a' at index 7; expected index 0"):
+        site.add_samples(DataFrame("zbcdefga"), LABELS)
+    for columns in "abcdefgh", "stuvwxyz", range(8):
+        assert np.array_equal(site.predict(DataFrame(columns)), LABELS)
+
+
+async def test_names_that_differ_only_in_case_are_refused(create_site):
+    with pytest.raises(ValueError, match="distinct names, ignoring case"):
+        create_site(feature_names=list("aAcdefgh"))

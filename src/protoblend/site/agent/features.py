@@ -7,13 +7,16 @@ from typing import TextIO
 from protoblend.csv_input.columns import ColumnOptions
 from protoblend.csv_input.names import format_names
 from protoblend.csv_input.rows import RowReader
+from protoblend.runtime.text import normalize_name
 from protoblend.site.agent.source_check import check_sources
 from protoblend.site.encoder import (
     MAX_FEATURE_COUNT,
     FeatureEncoder,
     MissingEncoder,
     create_encoder,
+    is_untrained_encoder,
 )
+from protoblend.site.spaces import is_same_encoder
 from protoblend.site.state.store import SiteStore
 
 _UNSAVED_NAME = re.compile(r"label|time|unnamed column \d+")
@@ -28,6 +31,9 @@ def open_reader(stream: TextIO, options: ColumnOptions, store: SiteStore) -> Row
     Once it has read its first rows, a time on a pipe that turns ambiguous does not stop it either.
     """
     settings = store.settings
+    if settings.feature_names:
+        # The SDK saves them as they were passed.
+        settings.feature_names = list(map(normalize_name, settings.feature_names))
     if not (settings.feature_names or (store.model and store.model.can_predict)):
         settings.column_check = "pending"
     saved_names, is_strict = settings.feature_names or [], settings.column_check != "none"
@@ -52,6 +58,8 @@ def match_features(
     if isinstance(encoder, MissingEncoder):
         raise ValueError(f"{encoder.create_error()}. To switch to another, pass --encoder")
     names = _choose_names(reader, options, store, has_samples=model is not None)
+    if encoder and not is_untrained_encoder(encoder):
+        names = _order_encoder_inputs(names, reader, options, store, encoder)
     # Version 0.1 saved no names, and took every column except `label` and `time` as a feature.
     all_names = [name for name in reader.header.names if not _UNSAVED_NAME.fullmatch(name)]
     saved_names = store.settings.feature_names or all_names
@@ -77,6 +85,7 @@ def match_features(
             "site reset`; after a rename, also pass the old name as --ignore-column"
         )
     is_rename = options.features is not None and not deselected_names
+    is_rename &= not (store.settings.feature_names and set(names) == set(saved_names))
     if store.model:
         _adapt_store(store, names, saved_names, is_rename=is_rename)
     if is_rename and _is_renumbered(names, saved_names):
@@ -86,6 +95,26 @@ def match_features(
     if unused_names := reader.list_unused_names():
         _logger.info("ignoring the column %s", format_names(unused_names))
     return encoder or create_encoder(len(names))
+
+
+def _order_encoder_inputs(
+    names: list[str],
+    reader: RowReader,
+    options: ColumnOptions,
+    store: SiteStore,
+    encoder: FeatureEncoder,
+) -> list[str]:
+    """Return `names` in the order of a trained encoder's inputs, which may not be the saved one."""
+    if options.features is not None:
+        return reader.feature_names
+    header_order = [name for name in reader.header.names if name in names]
+    is_new = not (store.model and is_same_encoder(encoder, store.encoder))
+    if is_new and list(dict.fromkeys(header_order)) != names:
+        raise ValueError(
+            f"the header has the features in another order than the saved {format_names(names)}. "
+            "Pass --feature-columns, with the features in the order of the encoder's inputs"
+        )
+    return names
 
 
 def _adapt_store(

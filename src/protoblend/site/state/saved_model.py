@@ -210,6 +210,8 @@ class SavedModel:
                 corrections = model.sample_store.correction_count
                 if previous_digest not in ("", model.tags_digest):
                     store.ignore_earlier_blends()
+                if store.has_unnamed_columns:
+                    upload = create_upload(upload.space, [], [], [], upload.tags)
             if not self._has_failed:
                 self._built_corrections = corrections
                 return upload

@@ -166,7 +166,8 @@ class SiteStore(SiteContent):
         self.outbox, settings, receipt = outbox, self.settings, outbox.last_receipt
         if outbox.pending and outbox.pending is not self.upload:
             self.upload = outbox.pending
-            if settings.awaits_receipt or settings.min_blend_round > outbox.round:
+            is_waiting = settings.awaits_receipt or settings.min_blend_round > outbox.round
+            if is_waiting and not self.has_unnamed_columns:
                 settings.min_blend_round, settings.awaits_receipt = outbox.round, True
         is_effective = receipt and (receipt.round, receipt.sequence) == (
             outbox.round,
@@ -274,6 +275,12 @@ class SiteStore(SiteContent):
         return self.model is not None and not is_default_encoder(self.encoder)
 
     @property
+    def has_unnamed_columns(self) -> bool:
+        """Whether nothing declares the order of the columns, so that the site must not share."""
+        is_unnamed = self.model is not None and not self.settings.feature_names
+        return is_unnamed and is_untrained_encoder(self.encoder)
+
+    @property
     def is_inherited(self) -> bool:
         """Whether this process was forked from the one that opened the store."""
         return self._process_id != os.getpid()
@@ -333,10 +340,6 @@ class SiteStore(SiteContent):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    @property
-    def _has_unnamed_columns(self) -> bool:
-        return not self.settings.feature_names and is_untrained_encoder(self.encoder)
-
     def _retire_rows(self, model: SiteModel) -> None:
         self.label_table, self.row_arrival_times = LabelTable(), {}
         self.settings.row_layout = None
@@ -390,8 +393,6 @@ class SiteStore(SiteContent):
             # They came from embeddings with another meaning.
             self.model.forget_blends()
             self.ignore_earlier_blends()
-            if self._has_unnamed_columns:
-                _logger.warning("pass feature_names, to share with the sites that have them")
 
     def _discard_training(self, encoder: Encoder) -> None:
         assert self.model

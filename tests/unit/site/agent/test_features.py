@@ -8,7 +8,7 @@ import time
 import numpy as np
 import pytest
 
-from protoblend import create_encoder
+from protoblend import Encoder, create_encoder
 from protoblend.cli.main import create_app
 from protoblend.errors import ExpectedError
 from protoblend.protocol.blends import Blend
@@ -63,6 +63,31 @@ async def test_restart_without_the_option_keeps_the_encoder(cluster, call_agent,
     await call_agent(TRAINING_TEXT, "--encoder", tmp_path / "encoder.npz")
     assert parse_counts(await call_agent(format_rows(FEATURES))) == COUNTS
     assert {upload.space for upload in cluster.uploads.values()} == {encoder.space}
+
+
+@pytest.mark.usefixtures("disable_noise")
+async def test_trained_encoder_gets_the_listed_order_at_an_existing_site(
+    cluster, call_agent, tmp_path
+):
+    encoder = Encoder(np.random.default_rng(0).normal(size=(FEATURE_COUNT, 6)))
+    encoder.save(path := tmp_path / "encoder.npz")
+    await call_agent(format_rows(TRAINING_FEATURES, LABELS, order=range(FEATURE_COUNT)[::-1]))
+    text, names = format_rows(FEATURES), ",".join(f"f{index}" for index in range(FEATURE_COUNT))
+    await call_agent(text, "--encoder", path, expected_error="Pass --feature-columns")
+    expected = encoder.encode(TRAINING_FEATURES).reshape(5, 9, -1).mean(axis=1)
+    for options in ["--encoder", path, "--feature-columns", names], ["--encoder", path], []:
+        assert parse_counts(await call_agent(text, *options)) == COUNTS
+        assert np.allclose(get_latest_upload(cluster).get_prototypes(), expected, atol=0.01)
+        text = format_rows(FEATURES, order=range(FEATURE_COUNT)[::-1])
+
+
+async def test_agent_opens_a_state_whose_names_have_uppercase(call_agent, create_site, tmp_path):
+    names = [f"F{index}" for index in range(FEATURE_COUNT)]
+    options = {"encoder": create_encoder(FEATURE_COUNT), "state_directory": tmp_path / "state"}
+    with create_site(feature_names=names, **options) as site:
+        site.add_samples(TRAINING_FEATURES, LABELS)
+    assert parse_counts(await call_agent(format_rows(FEATURES).replace("f", "F"))) == COUNTS
+    assert create_site(feature_names=names, **options).predict(FEATURES).tolist() == COUNTS
 
 
 @pytest.mark.parametrize("name", ["timestamp", "packet_id", "seq"])
