@@ -4,6 +4,7 @@ The tests share the cluster and run in order: later ones close rounds and stop n
 """
 
 import contextlib
+import csv
 import http.client
 import itertools
 import re
@@ -211,6 +212,171 @@ def fetch_summary(api, url, round_number=1):
             return summary
         assert time.monotonic() < deadline
         time.sleep(0.1)
+
+
+@pytest.fixture(scope="module")
+def uneven_api(start_module_cluster):
+    """A second cluster, whose 24 visits are not ranked by site id. `visit-00` missed round 2."""
+    client, template = ApiClient(start_module_cluster(1).cluster), create_fleet()["bus-0"]
+    bodies = {f"bus-{index}": template for index in range(6)}
+    bodies["small"] = template | {"tags": template["tags"] | {"hardware": "rare"}}
+    for index in range(24):
+        tags = {"room_type": f"room-{min(index, 14)}", "protoblend.status": "ok"}
+        bodies[f"visit-{index:02}"] = {
+            **{"space": "test", "classes": [0], "sample_counts": [20]},
+            **{"prototypes": template["prototypes"][:1], "tags": tags},
+        }
+    bodies["bus-0"] = template | {"tags": template["tags"] | {"protoblend.gain": "-0.001"}}
+    client.change_sites(list(bodies))
+    for round_number in (1, 2):
+        for site_id, body in bodies.items():
+            if (site_id, round_number) != ("visit-00", 2):
+                assert client.put_upload(site_id, round_number, 0, body).status == 201
+        client.close_round()
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while client.call_admin("GET", "/v1/admin/report")["newest_round"] != 2:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    return client
+
+
+@pytest.fixture
+def uneven_page(uneven_api, browser):
+    with open_page(browser, uneven_api.cluster.urls[0]) as page:
+        yield page
+
+
+def add_operator(api, name, role):
+    return api.call_admin("POST", "/v1/admin/operators", {"name": name, "role": role})["token"]
+
+
+def test_a_viewer_gets_the_best_ten_visits_as_an_unordered_group(uneven_api, uneven_page, tmp_path):
+    api, page = uneven_api, uneven_page
+    visits = api.call_admin("GET", "/v1/admin/report")["labelling_visits"]
+    ranked_ids = [visit["site_id"] for visit in visits]
+    best_ids = sorted(ranked_ids[:10])
+    assert best_ids != sorted(ranked_ids)[:10]
+    token = add_operator(api, "planner", "viewer")
+    sign_in(page, token)
+    expect(page.locator("#visits td:first-child")).to_have_text(best_ids)
+    expect(page.locator("#visits-note")).to_contain_text("the best 10 as an unordered group")
+
+    for name in ("cluster.toml", "ca.pem"):
+        shutil.copy(api.cluster.directory / name, tmp_path)
+    (tmp_path / "admin.token").write_text(token)
+    for options, expected_ids in [([], best_ids), (["--visits"], sorted(ranked_ids))]:
+        text = run_cli("report", "--cluster", tmp_path, *options).stdout
+        assert re.findall(r"visit-\d+", text) == expected_ids
+        assert "as an unordered group" in text
+        assert not re.search("RANK|OPEN_REQUESTS", text)
+    text = run_cli("report", "--cluster", tmp_path, "--visits", "--csv").stdout
+    rows = csv.DictReader(text.splitlines())
+    assert [(row["rank"], row["score"], row["open_requests"]) for row in rows] == [("",) * 3] * 20
+    text = run_cli("report", "--cluster", api.cluster.directory).stdout
+    assert re.findall(r"(\d+) +(visit-\d+)", text) == [
+        (str(rank), site_id) for rank, site_id in enumerate(ranked_ids[:10], 1)
+    ]
+
+
+def test_a_viewer_sees_nothing_of_an_admin_whose_token_was_refused(uneven_api, uneven_page):
+    api, page = uneven_api, uneven_page
+    viewer_token = add_operator(api, "successor", "viewer")
+    sign_in(page, add_operator(api, "predecessor", "admin"))
+    page.locator("#site-health").get_by_role("button", name="bus-1").click()
+    admin_selectors = [
+        *("#explanation table", "#visits .counts", ".heat-map th[scope=row]:has-text('rare')"),
+        "#site-health tr[data-key=bus-1] td:nth-child(7):has-text('80')",
+    ]
+    for selector in admin_selectors:
+        expect(page.locator(selector).first).to_be_visible()
+    run_cli("operators", "remove", "predecessor", "--cluster", api.cluster.directory)
+    expect(page.get_by_role("alert")).to_contain_text("Your access has ended")
+    # Hidden elements count too.
+    assert page.locator("main td").count() == 0
+    sign_in(page, viewer_token)
+    expect(page.locator("#explanation")).to_contain_text("Only an admin sees its samples")
+    for panel in ("#visits", "#heat-map", "#site-health"):
+        expect(page.locator(f"{panel} table")).to_be_visible()
+    assert [selector for selector in admin_selectors if page.locator(selector).count()] == []
+
+
+def test_a_document_from_the_back_forward_cache_shows_no_earlier_user_s_data(admin_page):
+    """Playwright disables that cache, so the test sends the event of a restored document."""
+    page = admin_page
+    expect(page.locator("#visits .counts").first).to_be_visible()
+    page.evaluate(
+        """sessionStorage.clear();
+        setTimeout(() => dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true })))"""
+    )
+    expect(page.get_by_label("Admin token")).to_be_visible()
+    assert page.locator("main td").count() == 0
+
+
+def test_only_a_viewer_s_heat_map_is_described_as_rescaled(uneven_api, uneven_page):
+    page, note = uneven_page, uneven_page.locator("#heat-map-note")
+    sign_in(page, uneven_api.cluster.admin_token)
+    expect(note).to_contain_text("Percent of blend weight")
+    expect(note).not_to_contain_text("rescaled")
+    page.get_by_role("button", name="Sign out").click()
+    sign_in(page, add_operator(uneven_api, "cartographer", "viewer"))
+    expect(note).to_contain_text("Each row is rescaled to 100%")
+    expect(note).not_to_contain_text("Percent of blend weight")
+    title = re.compile("% of its weight from the cohorts shown")
+    expect(page.locator(".heat-map td").first).to_have_attribute("title", title)
+
+
+def test_site_health_shows_silence_and_its_filter(uneven_api, uneven_page):
+    page, health = uneven_page, uneven_page.locator("#site-health")
+    sign_in(page, uneven_api.cluster.admin_token)
+    statuses = health.locator("tr[data-key^=visit] td:nth-child(3)")
+    expect(statuses).to_have_text(["silent (was ok)", "ok", "ok"])
+    expect(health.locator("tr[data-key=bus-0] td:nth-child(5)")).to_have_text("0.00")
+    text = run_cli("sites", "list", "--health", "--cluster", uneven_api.cluster.directory).stdout
+    assert re.findall(r"(\S+) .* silent \(was ok\)", text) == ["visit-00"]
+    assert "-0.00" not in text
+    button = page.get_by_role("button", name="Only pending settings")
+    color = button.evaluate("button => getComputedStyle(button).backgroundColor")
+    button.click()
+    expect(health).to_have_text("No site has pending settings.")
+    expect(button).not_to_have_css("background-color", color)
+
+
+def test_the_health_footer_and_open_requests_are_readable_on_a_phone(admin_page):
+    page, note = admin_page, admin_page.locator("#health-pager .note")
+    page.set_viewport_size({"width": 390, "height": 800})
+    expect(note).to_have_text("As of round 1.")
+    assert note.evaluate("note => note.scrollWidth <= note.clientWidth")
+    note_box = note.bounding_box()
+    for button in page.locator("#health-pager button").all():
+        assert button.bounding_box()["y"] >= note_box["y"] + note_box["height"]
+    requests = page.locator("#visits .requests").first
+    assert "Open requests" in requests.evaluate("x => getComputedStyle(x, '::before').content")
+
+
+def test_sorting_scrolls_to_the_first_cohort_and_a_refresh_does_not(uneven_api, uneven_page):
+    page, cohorts = uneven_page, uneven_page.locator("#cohorts")
+    sign_in(page, uneven_api.cluster.admin_token)
+    expect(cohorts.locator("tbody tr")).to_have_count(17)
+    cohorts.evaluate("element => element.scrollTop = 100")
+    for _ in range(2):
+        page.wait_for_event("response", lambda response: response.url.endswith("/overview"))
+    expect(cohorts).to_have_js_property("scrollTop", 100)
+    # A click by Playwright would itself scroll to the heading.
+    cohorts.get_by_role("button", name="Sites").dispatch_event("click")
+    expect(cohorts).to_have_js_property("scrollTop", 0)
+
+
+def test_a_command_in_a_node_s_message_is_shown_as_code(page):
+    def replace_messages(route):
+        overview = route.fetch().json()
+        overview["health"]["details"] = ["Run `protoblend recover`."]
+        overview["status"]["nodes"][0]["detail"] = "run `protoblend restore`"
+        route.fulfill(json=overview)
+
+    page.route("**/overview", replace_messages)
+    expect(page.locator("main code")).to_have_text(["protoblend recover", "protoblend restore"])
+    expect(page.locator("main")).not_to_contain_text("`")
+    page.unroute_all(behavior="wait")
 
 
 def test_only_an_operator_token_shows_data(api, anonymous_page):
@@ -669,7 +835,7 @@ def test_an_outage_names_the_missing_nodes_and_gives_the_advice_of_status(local,
         }"""
     )
     assert "node2 and node3 do not answer." in text
-    assert not re.search("Error|etcd at", text)
+    assert not re.search("Error|etcd at|`", text)
 
 
 def test_a_stopped_node_leaves_links_to_the_others_in_view(local, page):

@@ -17,7 +17,7 @@ from protoblend.cli.output import (
 )
 
 if TYPE_CHECKING:
-    from protoblend.protocol.reports import FleetReport, GroupOutcome
+    from protoblend.protocol.reports import FleetReport, GroupOutcome, LabellingVisit
 
 _LISTED_SITE_COUNT = 10
 _VERDICTS = {
@@ -69,12 +69,12 @@ def show_report(
     elif as_csv:
         _print_csv(_list_visit_rows(report) if only_visits else _list_history_rows(report))
     elif only_visits:
-        _print_visits(report, len(report.labelling_visits))
+        _print_visits(report.labelling_visits)
     else:
         _print_outcomes(report)
         print_line()
         _print_unreliable_sites(report)
-        _print_visits(report, _LISTED_SITE_COUNT)
+        _print_visits(_select_best_visits(report))
 
 
 def _print_outcomes(report: "FleetReport") -> None:
@@ -173,11 +173,36 @@ def _print_unreliable_sites(report: "FleetReport") -> None:
     print_line()
 
 
-def _print_visits(report: "FleetReport", visit_count: int) -> None:
+def _is_ranked(visits: "list[LabellingVisit]") -> bool:
+    """A viewer gets neither the counts nor the order."""
+    return any(visit.counts for visit in visits)
+
+
+def _select_best_visits(report: "FleetReport") -> "list[LabellingVisit]":
+    """Return every visit if the node does not tell a viewer which are the best."""
+    from protoblend.protocol.reports import BEST_VISIT_COUNT
+
+    visits, best_ids = report.labelling_visits, report.best_visit_site_ids
+    if _is_ranked(visits):
+        return visits[:BEST_VISIT_COUNT]
+    return [visit for visit in visits if visit.site_id in best_ids] or visits
+
+
+def _print_visits(visits: "list[LabellingVisit]") -> None:
     from protoblend.protocol.reports import format_ranges
 
-    if not report.labelling_visits:
+    if not visits:
         print_line("No labelling visit is suggested.")
+        return
+    if not _is_ranked(visits):
+        print_line(
+            f"The {format_count(len(visits), 'labelling visit')} that would help most, among the "
+            "sites of the last day, as an unordered group. Only an admin sees their order:"
+        )
+        print_table(
+            ["SITE_ID", "ROOM_TYPE", "HARDWARE", "WHY"],
+            ([x.site_id, x.room_type or None, x.hardware or None, x.reason] for x in visits),
+        )
         return
     print_line("Labelling visits that would help most, among the sites of the last day:")
     print_table(
@@ -187,7 +212,7 @@ def _print_visits(report: "FleetReport", visit_count: int) -> None:
                 *(rank, visit.site_id, visit.room_type or None, visit.hardware or None),
                 *(visit.open_request_count, format_ranges(visit.counts) or None, visit.reason),
             ]
-            for rank, visit in enumerate(report.labelling_visits[:visit_count], 1)
+            for rank, visit in enumerate(visits, 1)
         ),
     )
 
@@ -215,18 +240,19 @@ def _list_visit_rows(report: "FleetReport") -> list[list[object]]:
     rows: list[list[object]] = [
         ["rank", "site_id", "room_type", "hardware", "counts", "score", "reason", "open_requests"]
     ]
+    is_ranked = _is_ranked(report.labelling_visits)
     for rank, visit in enumerate(report.labelling_visits, 1):
         counts = " ".join(map(str, visit.counts))
         rows.append(
             [
-                rank,
+                rank if is_ranked else None,
                 visit.site_id,
                 visit.room_type,
                 visit.hardware,
                 counts,
-                visit.score,
+                visit.score if is_ranked else None,
                 visit.reason,
-                visit.open_request_count,
+                visit.open_request_count if is_ranked else None,
             ]
         )
     return rows

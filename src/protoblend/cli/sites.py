@@ -24,7 +24,7 @@ if TYPE_CHECKING:
     from protoblend.admin.client.api import AdminClient
     from protoblend.admin.client.fleet import FleetClient
     from protoblend.protocol.admin import SiteAction
-    from protoblend.protocol.site_health import SiteHealth
+    from protoblend.protocol.site_health import HealthPage, SiteHealth
 
 app = create_group("Enroll sites and manage their tokens and settings.")
 app.command("configure")(site_settings.configure_sites)
@@ -78,11 +78,15 @@ def list_sites(
         pending=pending,
     )
 
-    async def list_health(client: "FleetClient") -> "list[SiteHealth]":
-        return [site async for page in client.iterate_health(site_filter) for site in page]
+    async def list_health(client: "FleetClient") -> "list[HealthPage]":
+        return [page async for page in client.iterate_health_pages(site_filter)]
 
     if health or pending is not None:
-        (print_json if as_json else _print_health)(call_fleet(cluster, "--health", list_health))
+        pages = call_fleet(cluster, "--health", list_health)
+        if as_json:
+            print_json([site for page in pages for site in page.sites])
+        else:
+            _print_health(pages)
         return
     sites = call_cluster(cluster, lambda client: client.list_sites(site_filter))
     if as_json:
@@ -100,7 +104,16 @@ def list_sites(
     )
 
 
-def _print_health(sites: "list[SiteHealth]") -> None:
+def _format_status(site: "SiteHealth", newest_round: int | None) -> str | None:
+    """The status of a site that missed `newest_round` is out of date."""
+    if site.revoked:
+        return "revoked"
+    if not site.latest_round or site.latest_round >= (newest_round or 0):
+        return site.status
+    return f"silent (was {site.status})" if site.status else "silent"
+
+
+def _print_health(pages: "list[HealthPage]") -> None:
     import functools
 
     format_settings = functools.cache(site_settings.format_settings)
@@ -112,12 +125,13 @@ def _print_health(sites: "list[SiteHealth]") -> None:
         (
             [
                 *(site.site_id, site.room_type or None, site.hardware or None),
-                "revoked" if site.revoked else site.status,
-                *(None if value is None else f"{value:.2f}" for value in (site.error, site.gain)),
+                _format_status(site, page.round),
+                *(None if value is None else f"{value:z.2f}" for value in (site.error, site.gain)),
                 *(site.mode, site.label_count, site.version, site.latest_round),
                 format_settings(site.settings) or "unset" if site.has_pending_settings else None,
             ]
-            for site in sites
+            for page in pages
+            for site in page.sites
         ),
     )
 

@@ -41,7 +41,7 @@ def describe_health(
     if not has_quorum and any(node in silent for node in aggregators):
         details.append(
             "Start or reconnect the missing aggregators. Only if most of their disks are lost for "
-            "good, see `protoblend recover --help`."
+            "good, read the output of: protoblend recover --help"
         )
 
     readiness = f"{sum(node.ready for node in nodes)} of {len(nodes)} nodes are ready."

@@ -15,6 +15,8 @@ DEFAULT_REPORT_SECONDS = 7 * 86400
 MAX_RELIABLE_ERROR = 2.0
 # The estimated gain and the blend weights of fewer sites would show how each is labelled.
 MIN_ANONYMOUS_SITE_COUNT = 5
+# The labelling visits that the short form of a report lists.
+BEST_VISIT_COUNT = 10
 
 Verdict = Literal["helping", "hurting", "unclear", "unmeasured"]
 Trend = Literal["improving", "worsening", "steady", "unknown"]
@@ -105,7 +107,7 @@ class LabelGroup(msgspec.Struct, frozen=True):
 
 
 class LabellingVisit(msgspec.Struct, frozen=True, omit_defaults=True):
-    """A site to label, assuming that the visits before it in the list are made."""
+    """A site to label, assuming that the visits before it in an admin's list are made."""
 
     site_id: str
     room_type: str
@@ -142,6 +144,9 @@ class FleetReport(msgspec.Struct, kw_only=True):
     unreliable_site_count: int = 0
     # The parts of `fleet.estimated_gain`.
     label_groups: list[LabelGroup] = []
+    # A viewer's `labelling_visits` are sorted by site id. These are the best 10 of them, sorted
+    # likewise. Empty for an admin, and from a node of release 0.4.0 or earlier.
+    best_visit_site_ids: list[str] = []
 
 
 def format_cohort(room_type: str, hardware: str) -> str:

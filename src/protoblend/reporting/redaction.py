@@ -9,7 +9,7 @@ import itertools
 import msgspec
 
 from protoblend.protocol.admin import SiteExplanation
-from protoblend.protocol.reports import MIN_ANONYMOUS_SITE_COUNT, FleetReport
+from protoblend.protocol.reports import BEST_VISIT_COUNT, MIN_ANONYMOUS_SITE_COUNT, FleetReport
 from protoblend.protocol.uploads import REQUESTS_TAG, SCORES_TAG
 from protoblend.reporting.dashboard.messages import FleetStatus, HeatMap
 
@@ -42,7 +42,7 @@ def redact_fleet(status: FleetStatus) -> FleetStatus:
         shares = [share and round(share / sum(shares), 6) for share in shares]
         cohorts.append(msgspec.structs.replace(cohort, shares=shares))
     omitted_count = heat_map.omitted_cohort_count + is_kept.count(False)
-    heat_map = HeatMap(cohorts, omitted_count, heat_map.site_count)
+    heat_map = HeatMap(cohorts, omitted_count, heat_map.site_count, is_rescaled=True)
     summary = msgspec.structs.replace(status.summary, heat_map=heat_map)
     return FleetStatus(status.newest_closed_round, summary)
 
@@ -55,4 +55,5 @@ def redact_report(report: FleetReport) -> FleetReport:
         )
         for visit in sorted(report.labelling_visits, key=lambda visit: visit.site_id)
     ]
-    return msgspec.structs.replace(report, labelling_visits=visits)
+    best_ids = sorted(visit.site_id for visit in report.labelling_visits[:BEST_VISIT_COUNT])
+    return msgspec.structs.replace(report, labelling_visits=visits, best_visit_site_ids=best_ids)

@@ -77,13 +77,17 @@ class FleetClient:
         return await self._client.read_message("/v1/admin/room-types", list[str])
 
     async def iterate_health(self, site_filter: HealthFilter) -> AsyncIterator[list[SiteHealth]]:
+        async for page in self.iterate_health_pages(site_filter):
+            yield page.sites
+
+    async def iterate_health_pages(self, site_filter: HealthFilter) -> AsyncIterator[HealthPage]:
         """Yield the matching sites by identifier. A round may close between two pages."""
         query = msgspec.to_builtins(site_filter) | {"page_size": MAX_HEALTH_PAGE_SIZE}
         start: str | None = ""
         while start is not None:
             path = add_query("/v1/admin/site-health", **query, start=start)
             page = await self._client.read_message(path, HealthPage, _HEALTH_TIMEOUT_SECONDS)
-            yield page.sites
+            yield page
             start = page.next_start
 
     async def list_definitions(self) -> list[DefinitionSummary]:

@@ -78,6 +78,8 @@ class HeatMap(msgspec.Struct):
     omitted_cohort_count: int
     # The sites that took part in the last day.
     site_count: int
+    # For a viewer, each cohort's `shares` are of its weight from `cohorts` alone, and add up to 1.
+    is_rescaled: bool = False
 
 
 class FleetSummary(msgspec.Struct, kw_only=True):

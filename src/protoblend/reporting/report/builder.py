@@ -45,9 +45,8 @@ _MAX_STEADY_CHANGE = 0.1
 _POSSIBLE_UNMEASURED_GAIN = 0.5
 _MIN_POINT_COUNT = 24
 # These describe a state, which an average over rounds would misstate.
-_LATEST_FIELDS = tuple(
-    name for name in Outcome.__struct_fields__ if name.endswith("_share") or "estimated" in name
-)
+_SHARE_FIELDS = [name for name in Outcome.__struct_fields__ if name.endswith("_share")]
+_LATEST_FIELDS = _SHARE_FIELDS + [name for name in Outcome.__struct_fields__ if "estimated" in name]
 
 _FLEET = "fleet"
 # A cohort, or `_FLEET`.
@@ -93,6 +92,9 @@ def build_report(history: list[Period], shortlists: Shortlists, start_time: floa
             is_agreed = math.copysign(1, estimated_change) * agreed_change > _MAX_STEADY_CHANGE
             margin = 0 if is_agreed else compute_change_margin(total.series[key])
             trend = _judge_change(estimated_change, margin, _MAX_STEADY_CHANGE)
+        if key != _FLEET and not (site_counts[key] and total.series[key][-1].known_count):
+            # The sites that `latest` describes have all left the cohort.
+            outcome = msgspec.structs.replace(outcome, **dict.fromkeys(_SHARE_FIELDS))
         room_type, hardware = key if isinstance(key, tuple) else ("", "")
         return GroupOutcome(
             **msgspec.structs.asdict(outcome),

@@ -211,6 +211,20 @@ def test_a_stored_history_of_level_2_merges_with_level_3():
     assert (report.fleet.unreliable_share, report.unreliable_site_count) == (1, 1)
 
 
+@pytest.mark.parametrize("day_count", [0, 3])
+def test_a_cohort_that_its_sites_have_left_has_no_shares(day_count):
+    history = OutcomeHistory()
+    for number, room_type in enumerate(["typo", *["bus"] * 40], 1):
+        table = create_table([create_site_upload(room_type, (0, 1), gain=1, error=3)])
+        closed_at = number + (number > 1) * day_count * DAY_SECONDS
+        history.add_round(build_period(table._replace(round=number), float(closed_at)), [])
+    cohorts = build_report(history.list_periods(), Shortlists(), 0).cohorts
+    assert {c.room_type: (c.site_count, c.unreliable_share, c.helped_share) for c in cohorts} == {
+        "bus": (1, 1, 1),
+        "typo": (0, None, None),
+    }
+
+
 def test_the_gain_of_an_uncalibrated_site_counts_as_unmeasured():
     uploads = [create_site_upload("bus", (0, 1), gain=0.2, status="ok")] * 3
     uploads.append(create_site_upload("bus", (9,), gain=-9, status="uncalibrated"))

@@ -35,6 +35,10 @@ export function createTable(headings, rows) {
 
 export const createPlaceholder = (text) => createElement("p", { class: "empty" }, text);
 
+/** A node's messages put commands in backticks. Returns text and `code` elements. */
+export const createMessageParts = (message) =>
+  message.split(/`([^`]+)`/).map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
+
 /** Clicking it applies `changes` to the view. */
 export const createViewButton = (changes, attributes, ...children) =>
   createElement("button", { "data-view": JSON.stringify(changes), ...attributes }, ...children);

@@ -25,8 +25,10 @@ export async function refreshHeatMap({ status }) {
   if (fleet.newest_closed_round === null) return renderPlaceholder("No round has closed yet.");
   if (!summary) return renderPlaceholder(examining);
   if (!summary.heat_map.site_count) return renderPlaceholder("No site took part in the last day.");
-  const hasOther = summary.heat_map.cohorts.some((cohort) => getOtherShare(cohort) >= 0.005);
-  setContent("heat-map", createHeatMap(summary.heat_map.cohorts, hasOther));
+  const { cohorts } = summary.heat_map;
+  if (!cohorts.length) return renderPlaceholder("Only an admin sees cohorts this small.");
+  const hasOther = cohorts.some((cohort) => getOtherShare(cohort) >= 0.005);
+  setContent("heat-map", createHeatMap(summary.heat_map, hasOther));
   const progress = summary.round < fleet.newest_closed_round ? ` ${examining}` : "";
   setContent("heat-map-note", describeSample(summary, hasOther), progress);
 }
@@ -36,7 +38,8 @@ function renderPlaceholder(text) {
   setContent("heat-map", createPlaceholder(text));
 }
 
-function createHeatMap(cohorts, hasOther) {
+function createHeatMap({ cohorts, is_rescaled }, hasOther) {
+  const basis = is_rescaled ? " of its weight from the cohorts shown" : "";
   const head = [
     createElement("th", { class: "corner" }, "Row learns from column"),
     ...[
@@ -50,7 +53,7 @@ function createHeatMap(cohorts, hasOther) {
       {},
       createElement("th", { scope: "row" }, createCohortLabel(cohort)),
       ...cohort.shares.map((share, index) =>
-        createCell(cohort, formatCohort(cohorts[index]), share),
+        createCell(cohort, formatCohort(cohorts[index]), share, basis),
       ),
       ...(hasOther ? [createCell(cohort, "other peers", getOtherShare(cohort))] : []),
     ),
@@ -69,9 +72,9 @@ function getOtherShare({ shares }) {
   return total > 0 ? Math.max(0, 1 - total) : 0;
 }
 
-function createCell(cohort, source, share) {
+function createCell(cohort, source, share, basis = "") {
   const title =
-    `${formatCohort(cohort)} takes ${formatPercent(share, 1)} from ${source} ` +
+    `${formatCohort(cohort)} takes ${formatPercent(share, 1)}${basis} from ${source} ` +
     `(${cohort.sampled_site_count} of ${formatCount(cohort.site_count)} sites sampled ` +
     `in round ${cohort.round})`;
   // The square root keeps a small leak between cohorts visible.
@@ -87,8 +90,9 @@ function describeSample({ round, heat_map }, hasOther) {
   const { cohorts, site_count } = heat_map;
   const sampledCount = cohorts.reduce((sum, cohort) => sum + cohort.sampled_site_count, 0);
   const sample = sampledCount < site_count ? `a sample of ${sampledCount} of the` : "all";
+  const basis = heat_map.is_rescaled ? "the weight among the cohorts shown" : "blend weight";
   const sentences = [
-    `Percent of blend weight, from ${sample} ${formatCount(site_count)} sites that uploaded in the`,
+    `Percent of ${basis}, from ${sample} ${formatCount(site_count)} sites that uploaded in the`,
     `last day, up to round ${round}. They are grouped by their room type and hardware tags.`,
   ];
   if (cohorts.some((cohort) => cohort.round < round)) {
@@ -99,6 +103,9 @@ function describeSample({ round, heat_map }, hasOther) {
   }
   if (heat_map.omitted_cohort_count) {
     sentences.push(`Smaller cohorts left out: ${formatCount(heat_map.omitted_cohort_count)}.`);
+  }
+  if (heat_map.is_rescaled) {
+    sentences.push("Each row is rescaled to 100%. Only an admin sees shares of the whole blend.");
   }
   if (hasOther) sentences.push("“Other” is smaller cohorts, and peers too light to be listed.");
   return sentences.join(" ");

@@ -3,13 +3,14 @@
 import {
   AuthenticationError,
   ProblemError,
-  deleteToken,
   fetchJson,
   hasToken,
   isTokenAccepted,
-  saveToken,
+  popRefusal,
+  reloadDocument,
+  replaceToken,
 } from "./api.js";
-import { createElement, getElement, setContent } from "./dom.js";
+import { createElement, createMessageParts, getElement, setContent } from "./dom.js";
 import {
   allowExplanationRetry,
   loadMorePeers,
@@ -48,11 +49,8 @@ async function refreshPage() {
     renderBanner();
     refreshPanels();
   } catch (error) {
-    if (!(error instanceof AuthenticationError)) return renderOutage(error);
-    deleteToken();
-    overview = null;
-    getElement("dashboard").hidden = true;
-    renderBanner(error.message);
+    if (error instanceof AuthenticationError) replaceToken(null, error.message);
+    else renderOutage(error);
   } finally {
     clearTimeout(timer);
   }
@@ -106,9 +104,10 @@ function describeOutage(error) {
       ? `This node cannot serve the dashboard: ${error.message}.`
       : "This node does not answer, so the page is out of date.";
   if (error instanceof ProblemError && !isTokenAccepted()) {
-    return [`${sentence} It has not accepted the token, so check that too.`];
+    return createMessageParts(`${sentence} It has not accepted the token, so check that too.`);
   }
-  return links.length ? [`${sentence} Open it on another node:`, ...links] : [sentence];
+  const parts = createMessageParts(sentence);
+  return links.length ? [...parts, " Open it on another node:", ...links] : parts;
 }
 
 function renderSession() {
@@ -147,27 +146,26 @@ function handleSubmit(id, handler) {
 }
 
 handleSubmit("sign-in", () => {
-  saveToken(getElement("token").value.trim());
+  replaceToken(getElement("token").value.trim());
   getElement("token").value = "";
-  refreshPage();
 });
 handleSubmit("explain", () => {
   const input = getElement("site-id");
   navigate({ site: input.value.trim(), class: "" }, input);
 });
 window.addEventListener("popstate", restoreView);
+// The back/forward cache can restore a document whose user has since signed out in another one.
+window.addEventListener("pageshow", ({ persisted }) => persisted && reloadDocument());
 
 document.addEventListener("click", ({ target }) => {
   const button = target.closest("button");
   if (button?.dataset.view) navigate(JSON.parse(button.dataset.view), button);
   if (button?.id === "more-peers") runUpdate("explanation", loadMorePeers);
-  if (button?.id === "sign-out") {
-    deleteToken();
-    location.reload();
-  }
+  if (button?.id === "sign-out") replaceToken(null);
 });
 
-renderSession();
+const refusal = popRefusal();
+renderBanner(...(refusal ? [refusal] : []));
 setInterval(renderCountdown, COUNTDOWN_INTERVAL_MILLISECONDS);
 for (;;) {
   // A hidden tab asks for nothing, so no node builds a view that nobody sees.

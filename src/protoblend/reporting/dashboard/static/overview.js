@@ -4,6 +4,7 @@ import {
   UNKNOWN_ROUNDS,
   createAxis,
   createElement,
+  createMessageParts,
   createPlaceholder,
   createRow,
   createTable,
@@ -54,7 +55,8 @@ export function renderCountdown() {
 
 function renderHealth({ level, title, headline, details }) {
   setContent("quorum", createElement("span", { class: level }, title));
-  setContent("quorum-note", ...[headline, ...details].map((text) => createElement("p", {}, text)));
+  const createParagraph = (text) => createElement("p", {}, ...createMessageParts(text));
+  setContent("quorum-note", ...[headline, ...details].map(createParagraph));
   getElement("health").dataset.level = level;
   document.title = level === "good" ? "protoblend" : `${title} - protoblend`;
 }
@@ -85,7 +87,7 @@ function renderNodes({ status, loads }) {
     return createRow(node.name, [
       createElement("b", { title: node.url }, node.name),
       node.is_etcd_leader ? `${node.role}, leader` : node.role,
-      createElement("span", { class: `state ${level}` }, node.detail),
+      createElement("span", { class: `state ${level}` }, ...createMessageParts(node.detail)),
       load?.computed_round ? `round ${load.computed_round}` : "",
       load ? formatCount(load.upload_count) : "",
       load ? `${(load.free_disk_bytes / 2 ** 30).toFixed(1)} GiB` : "",

@@ -13,6 +13,7 @@ import {
   createViewButton,
   formatCount,
   formatPercent,
+  getElement,
   setContent,
 } from "./dom.js";
 import { PERIOD_DAYS, getView } from "./view.js";
@@ -42,6 +43,7 @@ const COHORT_COLUMNS = {
 
 // The report changes only with the period, the newest summarized round and an operator's changes.
 let shown = null;
+let shownSort = null;
 
 export async function refreshReport(overview) {
   const { since } = getView();
@@ -56,6 +58,7 @@ export async function refreshReport(overview) {
     shown = null;
     for (const id of ["report", "cohorts", "visits"])
       setContent(id, createPlaceholder(UNKNOWN_ROUNDS));
+    setContent("visits-note");
     return;
   }
   const report = await fetchJson(`report?since=${86400 * PERIOD_DAYS[since]}`);
@@ -159,6 +162,8 @@ function renderCohorts({ fleet, cohorts }) {
   const heading = headings.find((button) => button.textContent === column);
   heading?.parentElement.setAttribute("aria-sort", sign > 0 ? "ascending" : "descending");
   setContent("cohorts", rows.length ? table : createPlaceholder("No cohort yet."));
+  if (sort !== shownSort) getElement("cohorts").scrollTop = 0;
+  shownSort = sort;
 }
 
 function sortCohorts(cohorts, column, sign) {
@@ -182,18 +187,21 @@ function createVerdict(cohort) {
   );
 }
 
-function renderVisits({ labelling_visits }) {
+function renderVisits({ labelling_visits, best_visit_site_ids: bestSiteIds = [] }) {
   // A viewer gets neither the counts nor the order.
   const isRanked = labelling_visits.some(({ counts }) => counts.length);
+  const visits = labelling_visits.filter(
+    ({ site_id }) => !bestSiteIds.length || bestSiteIds.includes(site_id),
+  );
   const selectColumns = (cells) => (isRanked ? cells : [cells[1], ...cells.slice(4)]);
-  const rows = labelling_visits.map((visit, index) =>
+  const rows = visits.map((visit, index) =>
     createRow(
       visit.site_id,
       selectColumns([
         index + 1,
         createSiteLink(visit.site_id),
         createElement("b", { class: "counts" }, formatRanges(visit.counts)),
-        visit.open_request_count ?? 0,
+        createElement("span", { class: "requests" }, visit.open_request_count ?? 0),
         createCohortLabel(visit),
         createElement("span", { class: "reason" }, visit.reason),
       ]),
@@ -202,6 +210,14 @@ function renderVisits({ labelling_visits }) {
   const headings = selectColumns(["Rank", "Site", "Counts to label", "Open requests", "Cohort", "Why"]);
   const table = createTable(headings, rows);
   setContent("visits", rows.length ? table : createPlaceholder("No labelling visit is suggested."));
+  const order =
+    ` These are the best ${visits.length} as an unordered group, listed by site ID.` +
+    " Only an admin sees their ranks and the counts to label.";
+  setContent(
+    "visits-note",
+    "Chosen from the sites that uploaded in the last day.",
+    isRanked || visits.length < 2 ? "" : order,
+  );
 }
 
 function createShareBar(outcome) {

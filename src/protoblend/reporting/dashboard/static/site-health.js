@@ -26,15 +26,22 @@ function formatPath() {
   return `dashboard/site-health?${query}`;
 }
 
-function createSiteRow(site) {
+/** `round` is the newest closed one. The status of a site that missed it is out of date. */
+function formatStatus({ revoked, status, latest_round }, round) {
+  if (revoked) return "revoked";
+  if (!latest_round || latest_round >= round) return status;
+  return status ? `silent (was ${status})` : "silent";
+}
+
+function createSiteRow(site, round) {
   const createText = (text) => createElement("bdi", {}, text ?? "–");
   const hasSettings = Object.keys(site.settings).length > 0;
   return createRow(site.site_id, [
     createSiteLink(site.site_id),
     createCohortLabel(site),
-    createText(site.revoked ? "revoked" : site.status),
+    createText(formatStatus(site, round)),
     createText(site.error?.toFixed(2)),
-    createText(site.gain?.toFixed(2)),
+    createText(site.gain?.toFixed(2).replace("-0.00", "0.00")),
     createText(site.mode),
     createText(site.label_count === null ? null : formatCount(site.label_count)),
     createText(site.version),
@@ -52,8 +59,10 @@ export async function refreshSiteHealth({ status }) {
   const { round, sites, next_start } = await fetchJson(path);
   if (path !== formatPath()) return;
   const { start, pending } = getView();
-  const table = createTable(HEADINGS, sites.map(createSiteRow));
-  setContent("site-health", sites.length ? table : createPlaceholder("No site to show."));
+  const rows = sites.map((site) => createSiteRow(site, round));
+  const subject = start ? "No further site" : "No site";
+  const placeholder = createPlaceholder(`${subject} ${pending ? "has pending settings" : "to show"}.`);
+  setContent("site-health", rows.length ? createTable(HEADINGS, rows) : placeholder);
   // A disabled button would lose the focus.
   const createPageButton = (label, isEnabled, target) =>
     isEnabled
