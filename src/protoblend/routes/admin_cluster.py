@@ -72,8 +72,11 @@ class ClusterRoutes:
             del changes["algorithm_version"]
             prefix = UNPIN_REQUEST_PREFIX
         elif "algorithm_version" in changes:
-            version = _validate_changes(self._follower.state.settings, changes).algorithm_version
-            _require_algorithm_version(await self._upgrader.get_versions(), version)
+            state = await self._follower.synchronize()
+            version = _validate_changes(state.settings, changes).algorithm_version
+            # A node that is down must already support the version of the open round.
+            if version != state.open_round.record.algorithm_version:
+                _require_algorithm_version(await self._upgrader.get_versions(), version)
             prefix = PIN_REQUEST_PREFIX
 
         def prepare_change(state: ClusterState) -> tuple[ChangeSettings | None, RoundSettings]:

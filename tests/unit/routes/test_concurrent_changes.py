@@ -15,7 +15,7 @@ from aiohttp.test_utils import make_mocked_request
 from protoblend.control.state import commands, sealing
 from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol import tokens
-from protoblend.protocol.admin import ClusterVersions
+from protoblend.protocol.admin import ClusterVersions, Versions
 from protoblend.protocol.errors import ProblemError
 from protoblend.rounds.clock import RoundClock
 from protoblend.routes.admin_access import AccessRoutes
@@ -70,10 +70,16 @@ class AdminApi:
         authenticator = Authenticator(bundle, secrets, follower, lambda: None)
         issuer = Issuer(secrets, follower, authenticator)
         checkpointer = SimpleNamespace(store_checkpoint=lambda: asyncio.sleep(0))
-        versions = ClusterVersions(
-            current=commands.NEWEST_VERSIONS, is_algorithm_pinned=False, nodes={}
-        )
-        upgrader = SimpleNamespace(get_versions=lambda: asyncio.sleep(0, versions))
+        self.node_versions = {}
+
+        async def get_versions():
+            state = follower.state
+            current = Versions(state.feature_level, state.settings.algorithm_version)
+            return ClusterVersions(
+                current=current, is_algorithm_pinned=False, nodes=self.node_versions
+            )
+
+        upgrader = SimpleNamespace(get_versions=get_versions)
         heartbeats = SimpleNamespace(
             get_cluster_time=lambda is_upper_bound=False: self.time_bounds[is_upper_bound],
             get_majority_size=lambda: 1,
@@ -248,6 +254,19 @@ async def test_a_parameter_that_the_pinned_version_lacks_blocks_no_change(reset_
     settings = await api.send_request("PATCH /v1/admin/settings", {"round_interval_seconds": 5})
     assert settings["parameters"] == api.follower.state.settings.parameters == {"peer_count": 5}
     assert await api.send_request(*REQUESTS["parameter"]) == "invalid_parameter"
+
+
+async def test_the_version_in_use_can_be_pinned_while_a_node_is_down(reset_nodes):
+    api, other = await reset_nodes()
+    api.node_versions["c"] = None
+    version = api.follower.state.open_round.record.algorithm_version
+    request = "PATCH /v1/admin/settings", {"algorithm_version": version}
+    await api.send_request(*REQUESTS["pin"])
+    assert (await api.send_request(*request))["algorithm_version"] == version
+    # Once a round has opened with the lower version, the node's support is unknown.
+    await other.send_request(*REQUESTS["pin"])
+    await other.send_request(*REQUESTS["close"])
+    assert await api.send_request(*request) == "invalid_parameter"
 
 
 async def test_an_aggregator_stays_while_the_majority_needs_it(reset_nodes):
