@@ -70,3 +70,7 @@ such a round. The mock now extends a round until it has an upload, and the agent
 passed beside 10 busy processes. Beside 28, it failed in the same way before its first fault. The nodes computed every round within 0.1 s, but most
 rounds had no upload, and the 150 sites needed 25 s to start. The likely cause is the front ends' niceness of 8: beside nine busy processes for each core,
 a front end gets about 2% of one. That niceness protects the close and replication, so it belongs to the design of overload. The test was not changed.
+
+The same case failed once more, with five clusters on four cores, and that run showed a second cause. Its uploads expire after 12 s. A simulated
+plain site that got a legitimate 410 kept polling for that blend, and so never uploaded again. It now goes on, as the SDK's sites do, and the checker
+still decides whether the 410 was right. The test is `test_only_a_410_after_the_close_ends_the_wait`.

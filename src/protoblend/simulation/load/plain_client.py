@@ -91,6 +91,10 @@ class PlainClient:
                 await self._put_upload(round_number, 1, body)
 
     async def fetch_blend(self) -> HeldBlend | None:
+        return (await self._poll_blend())[0]
+
+    async def _poll_blend(self) -> tuple[HeldBlend | None, bool]:
+        """Also return whether the blend has expired."""
         attempt = await self._session.send_until_answered(
             self._site_id,
             self._token,
@@ -98,20 +102,25 @@ class PlainClient:
             final_codes=(ErrorCode.BLEND_EXPIRED,),
         )
         if attempt.status != 200:
-            return None
-        return HeldBlend(
-            self._session.decode_answer(attempt, BlendHeading).round,
-            functools.partial(decode_blend, attempt.body, self._session.media_type),
-        )
+            return None, attempt.status == ErrorCode.BLEND_EXPIRED.status
+        decode = functools.partial(decode_blend, attempt.body, self._session.media_type)
+        return HeldBlend(self._session.decode_answer(attempt, BlendHeading).round, decode), False
 
-    async def wait_for_blend(self, round_number: int) -> HeldBlend:
-        """Poll from the close on, because a long poll needs `after`."""
+    async def wait_for_blend(self, round_number: int) -> HeldBlend | None:
+        """Poll from the close on, because a long poll needs `after`. None if it has expired."""
         await self._schedule.wait_for_close(round_number)
         delay_seconds = 0.05
-        while not (blend := await self.fetch_blend()) or blend.round < round_number:
+        while True:
+            blend, has_expired = await self._poll_blend()
+            if blend and blend.round >= round_number:
+                return blend
+            # Before the close, a 410 is about an earlier round.
+            if has_expired and self._round > round_number:
+                return None
+            if has_expired:
+                await self._refresh_round()
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(1.5 * delay_seconds, 1.0)
-        return blend
 
     async def repeat_read(self) -> None:
         """Ask again, which reaches another node and would expose a stale view there."""
