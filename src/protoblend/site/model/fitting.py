@@ -54,11 +54,12 @@ def fit_classifier(
     fits, site = _fit_curves(data, unadapted.main if unadapted else None, checks_gain=True)
     main, free_gain = fits[0], fits[1] if len(fits) > 1 else None
     blend, autocorrelation = site.blend, site.autocorrelation
+    # Samples of fewer than two counts give a flat curve, so the site has no count of its own.
+    blend_fit = site.measure_blend_fit(blend) if blend and len(np.unique(data.labels)) > 1 else None
     del site
     counts = local_counts = main.estimate_counts(data.unlabelled)
     peer_support, trust = np.zeros(CLASS_COUNT), None
-    # Samples of fewer than two counts give a flat curve, so the site has no count of its own.
-    if blend is None or len(np.unique(data.labels)) < 2:
+    if blend is None or blend_fit is None:
         local = None
     else:
         if local is None:
@@ -66,9 +67,11 @@ def fit_classifier(
             [local], _ = _fit_curves(
                 data._replace(history=None), unadapted_local, checks_gain=False
             )
-        local_counts, drift = local.estimate_counts(data.unlabelled), local.adaptation.drift
+        local_counts = local.estimate_counts(data.unlabelled)
         peer_support = np.interp(np.arange(CLASS_COUNT), blend.labels, blend.counts, right=0)
-        trust = estimate_trust(data, peer_support, local_counts, counts, drift, autocorrelation)
+        trust = estimate_trust(
+            data, blend_fit, peer_support, local, local_counts, counts, autocorrelation
+        )
     support = estimate_support(
         data, main, local or main, local_counts, peer_support, autocorrelation
     )

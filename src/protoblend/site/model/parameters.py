@@ -81,24 +81,10 @@ class Parameters(NamedTuple):
 
     # The trust in a blend; see trust.py. A class with this support has half the weight. One peer
     # adds at most 32.
-    half_weight_support: float = 4.0
-    # In counts: a move is shortened by this, if both curves fit the unlabelled rows equally well.
-    move_threshold: float = 1.1
-    # With many labels, the threshold grows with this power of the blend's relative misfit.
-    misfit_exponent: float = 23.0
-    # It is not shortened below this. That halves at the second value of the drift, and falls with
-    # the autocorrelation of the samples' noise.
-    max_free_move: float = 1.0
-    half_slow_error: float = 0.16
-    autocorrelation_exponent: float = 4.0
-    # Above this count the signal saturates, and the threshold grows in proportion to the count.
-    saturation_count: float = 5.0
-    # The weight of the counts above the labels is a logistic function of the share of the occupied
-    # rows at the highest label. A row adds more if it is beyond it, or matches a higher class.
-    half_fuller_share: float = 1.0
-    fuller_slope: float = 5.7
-    beyond_row_weight: float = 2.2
-    matched_row_weight: float = 5.0
+    half_weight_support: float = 1.0
+    # The constant terms of the log odds of a move's weight, up to the highest label and above it.
+    inner_log_odds: float = 0.41
+    fuller_log_odds: float = -5.95
     # A count that the site has not labelled gets the full weight as the row's misfit without the
     # blend grows from the first to the second of these multiples of that with it. A curve from few
     # labels fits badly by chance, so both rise by the third at a label deficit of 1.

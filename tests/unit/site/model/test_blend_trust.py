@@ -1,6 +1,7 @@
 """A blend moves a site's own count only as far as the evidence for each class goes."""
 
 import copy
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,40 +10,66 @@ from protoblend import SiteModel, create_encoder
 from protoblend.aggregation import PreparedRound
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.site.model.counting.curve_fit import CurveCounts
-from protoblend.site.model.counting.trust import BlendTrust
+from protoblend.site.model.counting.trust import estimate_trust
+from protoblend.site.model.fit.labelled import BlendFit, SiteData
+from protoblend.site.model.fit.sample_statistics import SampleSet
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.state_fit import fit_state
 from tests.support.toy_site import ALL_CLASSES, ToySite, create_blend
 from tests.unit.site.model.test_whole_days import Room
 from tests.unit.site.model.test_wrong_counts import compute_mae, train_model
 
-
-def move_median(local, shared, *, fuller_share=0.3, misfit_ratio=1.0):
-    """The site has 30 labels of the counts 0 to 5, and each class of the blend has the weight 1."""
-    trust = BlendTrust(
-        np.arange(22.0), ALL_CLASSES <= 5, 5, fuller_share, 0.9, 0.1, 0.2, Parameters()
-    )
-    zero = np.zeros(1)
-    local_counts, shared_counts = (
-        CurveCounts(np.array([median]), zero, zero, zero[None], zero, np.array([misfit]), zero)
-        for median, misfit in ((local, misfit_ratio), (shared, 1.0))
-    )
-    return trust.move_medians(local_counts, shared_counts).item()
+# Typical of recorded rooms.
+POOR_FIT = BlendFit(0.2, 19.0, 1.0)
+# Typical of many like peers.
+GOOD_FIT = BlendFit(2.0, 1.2, 1.0)
 
 
-def test_small_disagreement_keeps_the_own_count():
-    assert round(move_median(3.0, 4.0)) == round(move_median(3.0, 2.0)) == 3
+def create_counts(median, misfit=1.0, row_count=1):
+    zeros = np.zeros(row_count)
+    medians, misfits = zeros + median, zeros + misfit
+    return CurveCounts(medians, zeros, zeros, zeros[:, None], zeros, misfits, np.rint(medians))
 
 
-def test_large_disagreement_moves_most_of_the_way():
-    assert 3.5 < move_median(1.0, 5.0) < 5
-    assert 1 < move_median(5.0, 1.0) < 2.5
+def move_median(local, shared, *, rows=(3.0, 3.0), blend_fit=POOR_FIT, misfit_ratio=1.0):
+    """The site has 30 labels of 0 to 5. Its two curves count its unlabelled rows as `rows`."""
+    labels = ALL_CLASSES[:6].repeat(5)
+    samples = SampleSet(np.zeros((30, 1)), np.arange(30), labels)
+    data = SiteData(samples, np.zeros((512, 1)), np.zeros((0, 1)), None, 20, Parameters())
+    counts = [create_counts(median, row_count=512) for median in rows]
+    curve = SimpleNamespace(unadapted=None, estimate_counts=lambda _: counts[0])
+    trust = estimate_trust(data, blend_fit, np.full(21, 100.0), curve, *counts, 0.0)
+    return trust.move_medians(create_counts(local, misfit_ratio), create_counts(shared)).item()
+
+
+@pytest.mark.parametrize("shared", [2.0, 4.0])
+def test_small_disagreement_keeps_the_own_count(shared):
+    assert abs(move_median(3.0, shared) - 3) < 0.05
+
+
+@pytest.mark.parametrize("shared", [2.0, 4.0])
+def test_blend_that_predicts_the_samples_moves_a_count_most_of_the_way(shared):
+    assert abs(move_median(3.0, shared, blend_fit=GOOD_FIT) - shared) < 0.25
+
+
+def test_large_disagreement_through_the_day_moves_most_of_the_way():
+    assert 3.5 < move_median(1.0, 5.0, rows=(1.0, 5.0)) < 5
+    assert 1 < move_median(5.0, 1.0, rows=(5.0, 1.0)) < 2.5
+
+
+def test_large_disagreement_of_a_single_row_needs_a_blend_that_fits():
+    assert move_median(1.0, 5.0) < 2.5
+    assert move_median(1.0, 5.0, blend_fit=GOOD_FIT) > 4.5
 
 
 def test_counts_above_the_labels_need_evidence_from_the_rows():
     assert round(move_median(5.0, 10.0)) == 5
-    assert round(move_median(5.0, 10.0, fuller_share=1.6)) == 10
+    assert round(move_median(5.0, 10.0, rows=(6.0, 10.0))) == 10
     assert round(move_median(5.0, 10.0, misfit_ratio=2.0)) == 10
+
+
+def test_rows_at_the_highest_label_are_no_evidence_of_a_fuller_room():
+    assert move_median(5.0, 10.0, rows=(5.0, 5.0)) == 5
 
 
 def test_better_fit_does_not_overrule_a_labelled_count():
@@ -107,12 +134,12 @@ def test_fit_that_reuses_the_curve_without_the_blend_gives_the_same_counts():
 
 def test_peers_in_a_larger_room_rarely_raise_the_counts_of_a_fully_labelled_one():
     shares = []
-    for share in (Parameters().half_fuller_share, -1.0):
+    for log_odds in (Parameters().fuller_log_odds, 100.0):
         counts = []
         for room in (Room("motion", index) for index in range(6)):
             means = np.array([room.draw_rows([count] * 200).mean(axis=0) for count in range(11)])
             labels = np.tile(np.arange(6), 4).repeat(10)
-            model = SiteModel(room.encoder, parameters=Parameters(half_fuller_share=share))
+            model = SiteModel(room.encoder, parameters=Parameters(fuller_log_odds=log_odds))
             model.add_samples(room.draw_rows(labels, 0.0), labels)
             model.apply_blend(create_blend(room.encoder, means, range(11)))
             rows = room.draw_rows(room.rng.integers(3, 6, size=40).repeat(16))
@@ -124,9 +151,9 @@ def test_peers_in_a_larger_room_rarely_raise_the_counts_of_a_fully_labelled_one(
 
 def test_rows_that_match_higher_classes_give_those_classes_the_full_weight():
     errors = []
-    for share in (Parameters().half_fuller_share, -1.0):
+    for log_odds in (Parameters().fuller_log_odds, 100.0):
         site, encoder = ToySite(), create_encoder(24)
-        model = SiteModel(encoder, parameters=Parameters(half_fuller_share=share))
+        model = SiteModel(encoder, parameters=Parameters(fuller_log_odds=log_odds))
         model.add_samples(*site.draw(60, ALL_CLASSES[:9]))
         model.add_unlabelled_rows(site.draw(3000)[0])
         model.apply_blend(create_blend(encoder, ToySite(seed=99).means))
@@ -148,3 +175,17 @@ def test_labels_of_a_narrow_range_do_not_override_the_blend(labelled_counts, max
             maes.append(compute_mae(model.estimate_counts(rows).counts, counts))
     unlabelled_mae, labelled_mae = np.reshape(maes, (-1, 2)).mean(axis=0)
     assert labelled_mae < max_ratio * unlabelled_mae
+
+
+def test_blend_that_fits_the_samples_gains_nearly_as_much_as_its_curve_alone():
+    maes, labels, counts = [], np.arange(33) % 11, np.random.default_rng(0).integers(11, size=1000)
+    for room in (Room("latent", index) for index in range(6)):
+        model, rows = train_model(room.draw_rows(labels, 0.0), labels), room.draw_rows(counts, 0.0)
+        own_counts = model.predict(rows)
+        means = np.array([room.draw_rows([count] * 200, 0.0).mean(axis=0) for count in range(11)])
+        model.apply_blend(create_blend(room.encoder, means, range(11)))
+        medians = fit_state(model._state).classifier.main.estimate_counts(rows).medians
+        estimates = own_counts, model.predict(rows), np.rint(medians)
+        maes.append([compute_mae(item, counts) for item in estimates])
+    alone_mae, shared_mae, curve_mae = np.mean(maes, axis=0)
+    assert alone_mae - shared_mae > 0.8 * (alone_mae - curve_mae) > 0

@@ -36,6 +36,19 @@ def test_peers_in_another_room_harm_no_site_with_few_labels():
         assert max(losses) <= HARM_THRESHOLD
 
 
+@expect_failure("drift_looks_like_fuller_room")
+def test_blend_does_not_overcount_a_drifted_room_at_its_highest_label():
+    room, labels = Room("motion", 2), np.arange(3).repeat(10)
+    counts = np.tile([0, 2, 2], 8).repeat(40)
+    model, rows = train_model(room.draw_rows(labels, 0.0), labels), room.draw_rows(counts)
+    model.add_unlabelled_rows(rows)
+    alone_mae = compute_mae(model.estimate_counts(rows).counts, counts)
+    means = np.array([room.draw_rows([count] * 200, 0.0).mean(axis=0) for count in range(11)])
+    model.apply_blend(create_blend(room.encoder, means, range(11)))
+    with check_promise():
+        assert compute_mae(model.estimate_counts(rows).counts, counts) <= alone_mae + HARM_THRESHOLD
+
+
 @expect_failure("ok_counts_are_far_off")
 def test_one_percent_of_the_ok_counts_are_far_off_in_a_room_that_is_fuller_than_its_labels():
     room = Room("motion", 46)

@@ -93,6 +93,11 @@ class Calibration:
         variances, axes = np.linalg.eigh(prior - cross @ self.precision @ cross.T)
         return np.asarray(axes * np.maximum(variances, 1e-9) @ axes.T)
 
+    def estimate_noise(self, whiten: Whitener) -> Floats:
+        """Return the posterior mean of the whitened sampling noise of each group of `own`."""
+        expected = self.covariance[: len(self.own.labels), :-CLASS_COUNT] @ self.scores
+        return np.asarray(whiten(_center_means(self.own)) - expected)
+
     def find_blend_outliers(self) -> Booleans:
         """Mark the blend's classes that all other rows predict far worse than the typical one."""
         misfits = np.square(self.scores).mean(axis=1) / np.diagonal(self.precision)

@@ -83,6 +83,17 @@ class SiteData(NamedTuple):
         return self._replace(unlabelled=rows, block_means=self.block_means[start:])
 
 
+class BlendFit(NamedTuple):
+    """How well a blend predicts the means of the site's own samples, in one dimension."""
+
+    # Of the calibration with the blend, against that without it.
+    log_bayes_factor: float
+    # The squared difference, apart from an offset. Sampling noise alone gives 1.
+    misfit: float
+    # From 0 to 1: an upper bound of the share of the means' noise that the blend does not repeat.
+    independence: float
+
+
 class ScaledSite:
     """A site's samples and blends in the classifier's coordinates."""
 
@@ -296,6 +307,20 @@ class ScaledSite:
             scores[0] += np.inf if is_outdated else 0
         return self._candidates[int(np.argmax(scores))]
 
+    def measure_blend_fit(self, blend: ClassMeans) -> BlendFit:
+        """The site needs samples of two counts. `blend` is in the classifier's coordinates."""
+        shared, local = (self._calibrate_blend(item, self._scale_noise) for item in (blend, None))
+        labels, counts, means = self._own
+        weights = [np.interp(labels, blend.labels, row) for row in np.eye(len(blend.labels))]
+        errors = self._scale_noise(means - np.transpose(weights) @ blend.means)
+        errors -= counts @ errors / counts.sum()
+        misfit = float(counts @ np.square(errors).mean(axis=1) / (len(labels) - 1))
+        slope = _regress_errors(self._own, errors, local.estimate_noise(self._scale_noise))
+        # A copy differs only by its mask, so a blend with a large `misfit` is none.
+        independence = float(np.clip(max(slope, misfit - 1), 0, 1))
+        log_bayes_factor = shared.compute_log_evidence() - local.compute_log_evidence()
+        return BlendFit(log_bayes_factor, misfit, independence)
+
     def _scale_noise(self, rows: Floats) -> Floats:
         return np.asarray(rows / self.noise_scales)
 
@@ -324,6 +349,18 @@ class ScaledSite:
         is_sparse = is_sparse[self.scaler.is_used]
         variances = np.square(self.noise_scales * self.scaler.scales)
         return np.where(is_sparse, np.median(variances) / np.square(self.scaler.scales), 1e-6)
+
+
+def _regress_errors(own: ClassMeans, errors: Floats, noise: Floats) -> float:
+    """Return the slope of the classes' `errors` against their `noise`, plus two standard errors.
+
+    It is 1 for a blend of peers, and 0 for a copy of `own`. Both arrays have a row for each group.
+    """
+    weights = own.counts * (np.unique(own.labels)[:, None] == own.labels)
+    weights /= np.sqrt(weights.sum(axis=1, keepdims=True))
+    errors, noise = weights @ errors, weights @ noise
+    margin = 2 * np.linalg.norm(errors) * np.linalg.norm(noise) / np.sqrt(errors[1:].size)
+    return float((np.vdot(errors, noise) + margin + 1e-30) / (np.vdot(noise, noise) + 1e-30))
 
 
 def _extend_lower_classes(means: Floats, known_labels: Integers, whiten: Whitener) -> Floats:
