@@ -119,8 +119,8 @@ def test_a_join_token_reads_nothing(api):
 
 def test_only_a_valid_join_token_enrolls_a_site(api):
     expired, (revoked, revoked_id) = add_token(api, lifetime_seconds=0.01)[0], add_token(api)
-    assert revoke_token(api, revoked_id) == 204
-    assert revoke_token(api, revoked_id) == REFUSED
+    assert [revoke_token(api, revoked_id) for _ in range(2)] == [204, 204]
+    assert revoke_token(api, "0" * len(revoked_id)) == REFUSED
     time.sleep(0.02)
     for token in (revoked, create_join_token(), None):
         assert join_site(api, token, *create_device()).outcome == UNAUTHORIZED

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import itertools
 import os
+import shutil
 import subprocess
 import sys
 from subprocess import PIPE
@@ -23,8 +24,9 @@ from protoblend import (
 from protoblend.config.cluster import load_cluster
 from protoblend.site.joining import IDENTITY_FILE
 from tests.support.agent_rows import FEATURE_COUNT, draw_features
-from tests.support.api_client import ApiClient
+from tests.support.api_client import ApiClient, create_upload_body
 from tests.support.cluster import run_cli, run_cli_json
+from tests.support.promises import BrokenPromiseError, check_promise
 
 LABELS = [0, 1, 2, 3] * 6
 NAMES = [f"feature_{index}" for index in range(FEATURE_COUNT)]
@@ -253,6 +255,53 @@ def test_a_restore_keeps_settings_and_join_tokens_and_a_lost_site_joins_again(
     tokens = run_cli_json("sites", "join-token", "list", "--cluster", new_directory)
     expected = {kept["token_id"]: 2}
     assert {item["token_id"]: item["use_count"] for item in tokens} == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="replacement_reports_duplicate: the deleted device's sequences are taken in that round",
+)
+def test_a_device_that_replaces_one_in_the_round_of_its_upload_is_no_duplicate(
+    api, open_site, tmp_path
+):
+    api.close_round()
+    for name in ("old", "new"):
+        with open_site("replaced") as site:
+            site.send_upload()
+        if name == "old":
+            api.call_admin("POST", "/v1/admin/site-deletions", {"site_ids": ["replaced"]})
+            shutil.rmtree(tmp_path / "replaced")
+    api.close_round()
+    (health,) = api.call_admin("GET", "/v1/admin/site-health?prefix=replaced")["sites"]
+    assert health["mode"] is not None
+    with check_promise():
+        assert health["mode"] != "duplicate"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="restore_lacks_expired_summaries: a backup does not hold `data/absent-sites`",
+)
+def test_a_restore_keeps_the_health_of_a_site_whose_upload_has_expired(
+    start_cluster, new_directory, tmp_path
+):
+    def get_gain(api):
+        return api.call_admin("GET", "/v1/admin/site-health")["sites"][0]["gain"]
+
+    local = start_cluster(1, upload_retention_rounds=2)
+    api, body = ApiClient(local.cluster), create_upload_body(tags={"protoblend.gain": "0.25"})
+    assert api.put_upload(api.enroll_site(), api.get_open_round(), 1, body).status == 201
+    for _ in range(4):
+        api.close_round()
+        assert get_gain(api) == 0.25
+    run_cli("backup", tmp_path / "backup", "--cluster", local.directory)
+    local.stop()
+    run_cli("restore", tmp_path / "backup", new_directory, "--nodes", 1)
+    gain = get_gain(ApiClient(load_cluster(new_directory)))
+    with check_promise():
+        assert gain == 0.25
 
 
 def test_a_join_whose_reply_is_lost_costs_one_use_after_a_restart(

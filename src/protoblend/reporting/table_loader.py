@@ -132,8 +132,10 @@ class TableLoader:
 
             self._table = await asyncio.to_thread(build_table)
             self._sources, self._registry_version = changes.sources, version
-            # A younger upload is still there at the next `summarize_expiring_uploads`.
-            min_age_rounds = state.settings.upload_retention_rounds // 4
+            # A younger upload is still there at the next `summarize_expiring_uploads`, unless it
+            # has expired under a shorter retention.
+            retained_count = round_number + 1 - state.oldest_upload_round
+            min_age_rounds = min(state.settings.upload_retention_rounds // 4, retained_count)
             self._file_content = await asyncio.to_thread(
                 collect_absent_sites, self._table, min_age_rounds
             )

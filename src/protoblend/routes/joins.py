@@ -158,9 +158,12 @@ class JoinRoutes:
     async def revoke_join_token(self, request: web.Request) -> web.Response:
         validate_identifier("token_id", token_id := request.match_info["token_id"])
         audit = context.create_audit_entry(request, "sites join-token revoke", token_id)
-        await self._committer.commit_change(
-            request[context.CHANGE],
-            lambda _: (commands.RevokeJoinToken(token_id=token_id, audit=audit), None),
-        )
+
+        def prepare_change(state: ClusterState) -> tuple[commands.RevokeJoinToken | None, None]:
+            if joins.is_join_token_revoked(state, token_id):
+                return None, None
+            return commands.RevokeJoinToken(token_id=token_id, audit=audit), None
+
+        await self._committer.commit_change(request[context.CHANGE], prepare_change)
         await context.confirm_revocation(self._follower, self._checkpointer)
         return web.Response(status=204)

@@ -239,6 +239,19 @@ async def test_the_file_is_emptied_after_retention_is_raised(tmp_path):
     assert file.read_content() == AbsentSites(round=3)
 
 
+async def test_the_file_keeps_the_uploads_that_expired_before_retention_was_raised(tmp_path):
+    cluster, node, file = await save_absent_sites(tmp_path)
+    await cluster.record_round(node, {})
+    state = cluster.state
+    state.settings = msgspec.structs.replace(state.settings, upload_retention_rounds=576)
+    for _ in range(2):
+        expected = await cluster.record_round(node, {}, duration_seconds=13 * 3600)
+        await node.tables.prune_file()
+    assert file.read_content().site_ids == sorted(key.encode() for key in BUSES | HOTELS)
+    table = await cluster.start_node(file=file).tables.load_table(expected.round)
+    assert table.summaries["error"][table.find_rows(BUSES)].tolist() == [3] * len(BUSES)
+
+
 async def test_a_site_leaves_the_file_although_another_has_its_identifier(tmp_path):
     cluster, node, file = await save_absent_sites(tmp_path)
     cluster.state.apply(commands.DeleteSites(site_ids=["bus-0"]))

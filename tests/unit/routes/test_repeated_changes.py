@@ -94,6 +94,18 @@ async def test_a_repeated_enrollment_does_not_set_its_tags_again(reset_nodes, si
     assert api.follower.state.get_cohort(site_ids[0]).room_type == "bus"
 
 
+async def test_a_join_token_can_be_revoked_again_unless_it_has_never_existed(reset_nodes):
+    api, _ = await reset_nodes()
+    assert await api.send_request(*REVOKE_JOIN_TOKEN) == "change_refused"
+    await api.send_request(*ADD_JOIN_TOKEN)
+    revision = api.follower.state.revision
+    assert [await api.send_request(*REVOKE_JOIN_TOKEN) for _ in range(2)] == [204, 204]
+    assert (api.follower.state.revision, api.follower.state.join_tokens) == (revision + 1, {})
+    for token_id in ("0" * 12, "zz", REVOKE_JOIN_TOKEN[2]["token_id"][:10]):
+        request = *REVOKE_JOIN_TOKEN[:2], {"token_id": token_id}
+        assert await api.send_request(*request) == "change_refused"
+
+
 async def test_a_repeated_confirmation_does_not_finish_a_later_rotation(reset_nodes):
     api, _ = await reset_nodes()
     for expected in (False, True):

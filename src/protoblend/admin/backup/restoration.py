@@ -23,7 +23,7 @@ from protoblend.admin.backup.restored_admin import replace_admin_token
 from protoblend.admin.backup.restored_bundles import write_restored_bundles
 from protoblend.admin.backup.round_checks import check_rounds
 from protoblend.admin.backup.state_rules import adopt_later_state, merge_key_records
-from protoblend.admin.backup.withdrawn_tokens import TokenHolders
+from protoblend.admin.backup.withdrawn_tokens import TokenHolders, list_deleted_sites
 from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles
@@ -92,6 +92,7 @@ def create_restored_cluster(
     if config is None:
         _require_stopped_nodes(old_cluster)
         config = replace(old_cluster.config, cluster_id=bundles.create_cluster_id())
+    deleted_ids = list_deleted_sites(later.registry, state)
     adopt_later_state(state, later)
     _audit_withdrawals(state, later.withdrawn)
     staging_directory = scratch_directory / "new"
@@ -124,6 +125,8 @@ def create_restored_cluster(
         # The old cluster may have closed it with more uploads, so no blend of it is served.
         closed_at = min(time.time(), state.open_round.record.closes_at)
         state.apply(CloseRound(round=state.round, closed_at=closed_at, is_scheduled=False))
+    # The restored uploads of these sites are not those of a later device with the same identifier.
+    state.latest_rounds.remove_sites(deleted_ids)
     last_expired_round, incomplete_rounds = check_rounds(state, stores[0])
     reserve_first_round(
         state, choose_first_round(later.highest_round, source.saved_at, time.time())

@@ -39,6 +39,12 @@ def list_own_entries(registry: Registry, other: Registry) -> list[AuditRecord]:
     return [entry for entry in registry.audit_log if entry not in other_entries]
 
 
+def list_deleted_sites(registry: Registry, earlier: Registry) -> set[str]:
+    """Return the sites that `registry` has deleted since `earlier`, even if they are back."""
+    entries = (e for e in list_own_entries(registry, earlier) if e.action == "sites delete")
+    return {site_id for entry in entries for site_id in entry.decode_entry().detail.split(", ")}
+
+
 def list_unapplied_removals(registry: Registry, other: Registry) -> dict[bytes, AuditRecord]:
     """Return, by digest, the entries that remove a record of `registry` and are new to `other`."""
     entries = (e for e in list_own_entries(registry, other) if e.action in _REMOVAL_ACTIONS)

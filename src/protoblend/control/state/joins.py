@@ -11,6 +11,7 @@ from protoblend.control.state.registry import (
     Registry,
 )
 from protoblend.control.state.sites import SiteRecord
+from protoblend.protocol.joins import get_join_token_id
 
 MAX_JOIN_TOKEN_COUNT = 1000
 INVALID_JOIN_TOKEN = Refusal("the join token is invalid or revoked")
@@ -36,6 +37,15 @@ def revoke_join_token(registry: Registry, token_id: str) -> Refusal | None:
 def is_token_withdrawn(registry: Registry, verifier: bytes) -> bool:
     """A match across two hashes has a probability of 2**-64 at each offset."""
     return verifier[:TOKEN_HASH_SIZE_BYTES] in registry.withdrawn_token_hashes
+
+
+def is_join_token_revoked(registry: Registry, token_id: str) -> bool:
+    """A `token_id` is the start of the token's hash, in hexadecimal."""
+    hashes, size = registry.withdrawn_token_hashes, TOKEN_HASH_SIZE_BYTES
+    return all(item.token_id != token_id for item in registry.join_tokens.values()) and any(
+        get_join_token_id(hashes[start : start + size]) == token_id
+        for start in range(0, len(hashes), size)
+    )
 
 
 def refuse_join(registry: Registry, command: commands.JoinSite) -> Refusal | None:

@@ -12,6 +12,7 @@ from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.registry import DEVICE_KEY_INDEX
 from protoblend.control.state.sites import SiteRecord
 from protoblend.control.state.snapshots import encode_state
+from protoblend.protocol.uploads import compute_digest
 
 
 def test_each_field_of_the_state_has_one_rule():
@@ -76,6 +77,27 @@ def test_a_backup_of_any_level_gets_the_later_keys(machine, prod, source):
     prod.apply_command(commands.RecordKeys, "secrets rotate nodes", **keys)
     state = restore_later_state(machine, prod, backup, source)
     assert {name: list(getattr(state.key_record, name)) for name in keys} == keys
+
+
+@pytest.mark.parametrize("source", SOURCES)
+@pytest.mark.parametrize("feature_level", [4, commands.FEATURE_LEVEL])
+def test_a_later_device_inherits_no_round_of_a_site_that_was_deleted_after_the_backup(
+    machine, prod, source
+):
+    """`b` was replaced before the backup, and is rotated after it."""
+    prod.change_site("delete", "b")
+    prod.issue_token("b")
+    prod.close_round()
+    machine.payloads[digest := compute_digest(b"upload")] = b"upload"
+    uploads = [commands.UploadReference(site_id, 0, digest, "space") for site_id in "ab"]
+    prod.state.apply(commands.CommitUploads(round=2, epoch=0, uploads=uploads))
+    prod.close_round()
+    backup = prod.create_backup()
+    prod.change_site("delete", "a")
+    for site_id in "ab":
+        prod.issue_token(site_id)
+    state = restore_later_state(machine, prod, backup, source)
+    assert state.latest_rounds.collect_rounds() == {"b": -2}
 
 
 def test_the_keys_of_a_linked_cluster_are_merged(machine, prod):
