@@ -18,6 +18,8 @@ The mask is the same function, with three changes.
 
 The weights still follow the public basis. They are one of three choices, and are all that outlasts many deletions.
 
+A [second step](#second-step) has moved the secret to the device, and added noise along a common factor.
+
 The secret is random, or comes from `PROTOBLEND_MASK_SECRET`. All new models of a process share the random one, so two with the same samples still
 give one prototype. `evaluate`, the tests and the accuracy benchmarks fix it, to be repeatable.
 
@@ -76,9 +78,58 @@ The error of a prototype of 600 samples, in standard deviations, over 12 seeds. 
 The mask's variance for 3, 12 and 60 samples is 0.76, 0.60 and 0.55 of the sampling variance, against 0.77, 0.63 and 0.58. In one run of `benchmarks.accuracy.sharing` with 40 sites
 for each generator, the MAE of `peer` in `few_samples` went from 2.46, 0.63 and 0.75 to 2.44, 0.63 and 0.74.
 
+## Second step
+
+The design above left three expected failures, and one of them was worse than in 0.4.0 under defaults: a deleted state.
+
+**The device keeps the secret.** A new state reads it from a random file in the user's state directory. Deleting the site's state is then the row "secret kept". If the file cannot be written, the secret
+lasts for one process, as before. `/etc/machine-id` needs no write, but the cluster may know it, and images share it. Only a device that loses both keeps `deleted_states_average_mask`.
+
+**Noise along a common factor.** Independent noise averages out over columns that follow from each other. Each row's noise now gets a second part with its block's correlations, scaled by the square of how
+nearly the block's rows lie on a line. Independent features get almost none, so no row gets the large weight that ruled out noise on the weights.
+
+These trials called `mask_sum` directly. The common factor is that of three fixed sets of rows after 40 deletions with other secrets; its test needs 0.35. The last column is the mask's variance for 3 correlated samples.
+
+| | 10 values in 32 columns; exact mean 18% | Common factor | Variance |
+|---|---|---|---|
+| Before | 22% | 0.31 | 0.88 |
+| Secret part 0.5, not squared | 12% | 0.32 | 1.01 |
+| Secret part 1.5, not squared | 11% | 0.39 | 1.69 |
+| Secret part 1, not squared, and 30% of all noise public | 21% | 0.62 | 1.59 |
+| Secret part 0.75, not squared, and the moved weight 1.0 | 12% | 0.39 | 1.24 |
+| Secret part 0.5, public part 0.15 | 12% | 0.36 | 1.06 |
+| **Secret part 0.6, public part 0.3** | 11% | 0.43 | 1.18 |
+
+Public noise in every feature raised the best known of 7 rows after lost secrets only from 0.33 to 0.42, and identified blocks again. No setting brought 16 combinations of 2 features below 42%,
+which has the expected failure `combined_columns_identify_blocks`. With 40 sites for each generator, the MAE of `peer` in `few_samples` was 2.43, 0.63 and 0.74, both without and with this step and the
+[checks for held measurements](held-measurements.md).
+
+The releases on the same cases: errors for 32 integers and for a common factor. The releases have 4 seeds, and the nearest upload as their observer. "Now" has 8 seeds.
+
+| | 0.3.1 | 0.4.0 | Now |
+|---|---|---|---|
+| 100 deletions | 0, 0 | 1.24, 0.42 | 1.14, 0.69 |
+| The same, with a lost secret | 0, 0 | 1.24, 0.42 | 0.62, 0.65 |
+| The same, rerounded | 0, 0 | 1.07, 0.47 | 0.55, 0.67 |
+| The same, changed by 3% | 0.01, 0 | 0.30, 0.32 | 0.28, 0.43 |
+| 35 deletions with a lost secret, 7 rows | 0, 0 | 0.70, 0.39 | 0.50, 0.49 |
+| 35 resets, 7 rows, rerounded | 0.30, 0.02 | 0.70, 0.38 | 0.66, 0.39 |
+| 100 resets, rerounded | 0.17, 0.02 | 1.07, 0.47 | 0.98, 0.69 |
+| 100 resets, changed by 3% | 0.16, 0.01 | 0.30, 0.32 | 0.27, 0.38 |
+| 100 replays; in runs; with a held row | Not published | 1.26; 0.90; 1.51 | 1.08; 0.67; 1.63 |
+| 100 replays, rerounded | 0.27, 0 | 1.14, 0.54 | 1.11, 0.46 |
+| Bias of 600 nearly equal blocks | 0 | 0.56 | 0.08 |
+| Identified: 2 features of 3 values | 35% | 19% | 11% |
+| The same, with their sum and difference | 35% | 51% | 16% |
+| The same, in 16 combinations | 95% | 100% | 45% |
+| 16 values in 8 and in 32 columns | 7%, 7% | 52%, 100% | 6%, 6% |
+
+We kept this mask. It is worse than that of 0.4.0 after many lost secrets and replays in runs, where it still leaves half a deviation. Each release has a case that shows a row or a block outright.
+Not repeated for this step: 680 replays of independent features, the observer who fits mixtures, and the one who tries every choice of weights.
+
 ## What no mask can do
 
-**Survive deletions by default, and resist guessing.** A site without state has only its rows, what the cluster knows, and new random numbers. The part of a mask that
+**Survive a lost secret, and resist guessing.** A site without state or secret has only its rows, what the cluster knows, and new random numbers. The part of a mask that
 depends on the random numbers averages out over deletions, and an observer can compute the rest for a guess. So the part that survives must be too coarse to identify a block. Here it is
 the choice of one row in three.
 

@@ -226,6 +226,15 @@ def test_32_proportional_columns_of_10_values_tell_no_more_blocks_apart_than_the
     assert rate < exact_rate
 
 
+@expect_failure("combined_columns_identify_blocks: many columns show the plane of a block")
+def test_16_combinations_of_2_features_tell_no_more_blocks_apart_than_their_exact_means():
+    rows = list_rows([1, 2, 3], 2) @ np.random.default_rng(0).normal(size=(2, 16))
+    rate, exact_rate = measure_identification(rows, create_encoder(16))
+    assert rate < 0.55
+    with check_promise():
+        assert rate < exact_rate
+
+
 def build_prototypes_in_process(home, **environment):
     """Return those of a new state, in a new process without a configured secret."""
     code = (

@@ -1,0 +1,48 @@
+# Held measurements
+
+## Problem
+
+A sensor may print its latest measurement in every row, beside a value that it reads anew, such as the RSSI. These rows are distinct, so they fill blocks. The mask follows each
+feature's spread in its block, which is 0, so [the prototype was the measurement](bugs/bug-held-measurement-is-uploaded.md). The same holds for the difference of two uploads when a hold joins
+a class of ordinary rows, and for a part of the features, as when one of two links stalls.
+
+## Design
+
+`site/samples/holds.py` judges the blocks at each upload. Blocks, keys and files are unchanged, so the rules also cover the states of earlier releases.
+
+| Rule | Reason |
+|---|---|
+| Two rows have one measurement if they share 4 times as many nonzero values as differ. They must share 8, of which a fraction counts twice, and 4 distinct ones | Sparse, padded, saturated and narrow integer rows share values by chance |
+| Values are equal within 1% of both their size and the site's spread | A hold may have other last digits. A quiet class of small values has none |
+| One gain or offset of the whole row is removed first, unless that explains 90% of the site's blocks | A held measurement may be scaled by a new RSSI. A sensor of proportional columns measures just that gain |
+| A class with under three measurements has no prototype | As for a class with under three rows |
+| Of consecutive blocks of one measurement, only the first is published | A long hold would become the prototype |
+| That block's values are rounded to a secret grid, with an error of 0.8 deviations. So is a continuous feature that is constant in any block | The error is the same in each sample, so neither a longer hold nor more uploads average it out. Zero stays zero |
+
+## Options
+
+These were judged on paper, not built.
+
+| Option | Why not |
+|---|---|
+| Require a rank of the class's rows | A hold with two new columns has the rank 2, like every block. Proportional columns have the rank 1, and are ordinary |
+| Withhold each block of one measurement | A sensor that prints every measurement 3 or 6 times would share nothing |
+| Fill blocks by measurements | The index of blocks has only hashes of rows, and existing blocks would stay exposed |
+| Round the class's sum more coarsely | As a hold grows, the uploads at which its sum crosses the grid show its value |
+| Add noise in proportion to the site's spread | That spread changes. Two uploads with the same noise at two scales show the value |
+
+The first version removed a gain even if the site had one block, and so withheld `(1, 1), (1, 3), (2, 2)` in 16 combinations. It now needs three blocks.
+
+## Cost
+
+The checks take about a quarter of the time of `compute_prototypes`: 60 of 256 ms for 2,048 samples of 512 features, on a busy machine. Its peak memory is 13.3 MiB, against 10.6 in 0.4.0.
+
+## Limits
+
+The rows alone cannot tell these from ordinary ones:
+
+- Under 8 held integers, or under 80% of the features, if those features have few values. A quiet room gives the same rows.
+- A part of the features, if no block of the site shows their spread.
+- A hold with a changing gain, or with noise in its last digits, at a site that has almost no other rows.
+
+In the other direction, a sensor shares nothing if 8 or more constant, nonzero columns of 4 values outnumber its live ones 4 to 1. `--ignore-column` removes them.
