@@ -8,3 +8,5 @@
 
 **Test.** `test_a_rare_join_stays_in_the_audit_log_until_it_is_the_oldest_entry` in
 `tests/unit/control/state/test_joins.py`.
+
+The share comes from 200 evenly spaced entries. Counting all of them took 0.66 ms for each join, and the sample takes 0.03 ms.

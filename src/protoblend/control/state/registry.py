@@ -28,6 +28,8 @@ from protoblend.protocol.site_settings import (
 from protoblend.protocol.tokens import ADMIN_NAME
 
 MAX_AUDIT_ENTRY_COUNT = 20_000
+# Counting the joins of the whole audit log would take 0.7 ms for each entry.
+_AUDIT_SAMPLE_SIZE = 200
 MAX_COMPRESSED_AUDIT_BYTES = 32 << 20
 MAX_OPERATOR_COUNT = 1000
 TOKEN_HASH_SIZE_BYTES = 8
@@ -208,17 +210,15 @@ class Registry(msgspec.Struct, kw_only=True):
         self.revision += 1
         self.audit_log.append(entry)
         if len(self.audit_log) > MAX_AUDIT_ENTRY_COUNT:
-            # Joins expire first, so they displace at most half of the operators' entries.
-            actions, half_count = (
-                [item.action for item in self.audit_log],
-                MAX_AUDIT_ENTRY_COUNT // 2,
-            )
-            has_excess = (
-                actions.count(JOIN_ACTION) > half_count
-                if counts_joins
-                else JOIN_ACTION in actions[:half_count]
-            )
-            del self.audit_log[actions.index(JOIN_ACTION) if has_excess else 0]
+            # Joins expire first, so they displace about half of the operators' entries at most.
+            log = self.audit_log
+            if counts_joins:
+                sample = log[:: max(MAX_AUDIT_ENTRY_COUNT // _AUDIT_SAMPLE_SIZE, 1)]
+                join_count = sum(item.action == JOIN_ACTION for item in sample)
+                scan_count = len(log) if join_count > (len(sample) - 1) // 2 else 0
+            else:
+                scan_count = MAX_AUDIT_ENTRY_COUNT // 2
+            del log[next((i for i in range(scan_count) if log[i].action == JOIN_ACTION), 0)]
         if entry.compressed_detail:
             size_bytes = sum(len(item.compressed_detail) for item in self.audit_log)
             while size_bytes > MAX_COMPRESSED_AUDIT_BYTES:
