@@ -65,7 +65,7 @@ class LabelLine(NamedTuple):
     counts: list[float]
     # Describes a cell of `counts` that is neither a number nor absent, or is empty.
     count_error: str
-    # The cells that are no times, counts or identifiers, such as a door's name.
+    # The cells that are no times, counts, identifiers or remarks, such as a door's name.
     other_cells: tuple[str, ...] = ()
     # The hour of the first time, if it may be that of a 12-hour clock without AM or PM.
     half_day_hour: int | None = None
@@ -89,7 +89,7 @@ class LabelTable(Table[LabelLine]):
         if label_options.is_cumulative and len(self._passages) > 2:
             raise ValueError("--cumulative needs one counter; export the doors' interval totals")
         self._has_directions = any(value for _, value in self._passages)
-        # By the text of an interval with passages, or of an event with an identifier.
+        # By the cells, except remarks, of an interval with passages or an event with an identifier.
         self._line_numbers: dict[str, int] = {}
         # Up to two distinct values of the columns that may identify a line.
         self._event_keys: set[tuple[str, ...]] = set()
@@ -108,6 +108,9 @@ class LabelTable(Table[LabelLine]):
         self._take_count_columns(pool)
         self._take_time_columns(pool)
         pool.take_columns(names.is_remark_name)
+        self._remark_indices = {
+            index for index, cell in enumerate(self.header.cells) if names.is_remark_name(cell)
+        }
         if not self._passages:
             pool.take_columns(_is_passage_name)
         self._other_columns = [
@@ -130,6 +133,7 @@ class LabelTable(Table[LabelLine]):
         self._value_indices = sorted({*self._count_indices, *time_indices})
         # The columns that cannot name a door, because each line may have another value.
         self._line_indices = {*self._value_indices, *(i for i, key in self._other_columns if key)}
+        self._line_indices |= self._remark_indices
         self._text_indices = self._direction_indices
         is_time_last = len(self.header.names) - 1 in time_indices
         self._truncation_detector = TruncationDetector(is_file=True) if is_time_last else None
@@ -288,7 +292,8 @@ class LabelTable(Table[LabelLine]):
             )
         is_unique = is_interval or len(self._event_keys) > 1
         if self._passages and is_unique and any(counts) and not times[0].fold_seconds:
-            line_number = self._line_numbers.setdefault(record.text, record.line_number)
+            key = "\0".join(cell for i, cell in enumerate(cells) if i not in self._remark_indices)
+            line_number = self._line_numbers.setdefault(key, record.line_number)
             if line_number != record.line_number:
                 raise AmbiguousInputError(
                     f"it repeats line {line_number}. Delete it, or if it is another door's, add a "

@@ -6,6 +6,7 @@ import pytest
 from protoblend.csv_input.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.label_table import LabelOptions
+from tests.support.promises import BrokenPromiseError, check_promise
 
 START = 1799402400
 PASSAGES = {"in_columns": ["in"], "out_columns": ["out"]}
@@ -349,3 +350,30 @@ def test_row_numbers_do_not_hide_a_repeated_interval():
     text = f"id,time,in,out\n1,{START},3,0\n2,{START + 900},4,0\n3,{START + 900},6,1\n"
     with pytest.raises(ValueError, match="line 4: an earlier line has the same interval"):
         read_labels(text, time_marks="end", **PASSAGES)
+
+
+@pytest.mark.parametrize("columns", [{}, {"ignored": ["note"]}])
+def test_remarks_do_not_hide_a_repeated_interval(columns):
+    text = f"time,in,out,note\n{START},3,0,\n{START + 900},4,0,open\n{START + 900},6,1,\n"
+    with pytest.raises(ValueError, match="line 4: an earlier line has the same interval"):
+        read_labels(text, columns, time_marks="end", **PASSAGES)
+
+
+def test_remarks_do_not_hide_a_repeated_export():
+    lines = [f"{START + 900 * index},3,0,{note}\n" for note in ("", "copy") for index in range(2)]
+    with pytest.raises(ValueError, match="line 4: it repeats line 2"):
+        read_labels("time,in,out,note\n" + "".join(lines), time_marks="end", **PASSAGES)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="ignored_column_hides_repeated_interval"
+)
+def test_an_ignored_column_does_not_hide_a_repeated_interval():
+    """The column `export` has the form of one that names two doors."""
+    text = f"time,in,out,export\n{START},3,0,A\n{START + 900},4,0,A\n{START + 900},6,1,B\n"
+    try:
+        labels = read_labels(text, {"ignored": ["export"]}, time_marks="end", **PASSAGES).labels
+    except ValueError:
+        return
+    with check_promise():
+        assert labels == [3, 8]
