@@ -25,6 +25,7 @@ from protoblend.site.state.label_table import LabelTable
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
 from tests.support.cluster import run_cli, wait_until
+from tests.support.promises import BrokenPromiseError, check_promise
 
 START = 1_800_000_000
 # Six rows of each count, a minute apart.
@@ -264,6 +265,17 @@ async def test_label_reaches_every_hour_of_a_backlog_after_a_kill(create_site, m
     assert get_labels(create_site()) == COUNTS.tolist()
 
 
+async def test_label_reaches_a_backlog_after_a_scan_and_a_kill(create_site, monkeypatch):
+    site, times = create_site(), TIMES + 3600 * COUNTS
+    site.add_labels(times[::6], [0, 1, 2, 3])
+    site.add_unlabelled_rows(FEATURES, times)
+    site._state.expire_rows()
+    site.save()
+    monkeypatch.setattr(site, "save_checkpoint", lambda: None)
+    site.close()
+    assert get_labels(create_site()) == COUNTS.tolist()
+
+
 @pytest.mark.parametrize("zone", ["Asia/Kolkata", "-08:00"])
 async def test_rows_without_an_offset_stay_correctable_once_the_agent_gets_their_zone(
     call_agent, tmp_path, zone
@@ -318,6 +330,25 @@ async def test_a_change_of_the_zone_option_moves_no_label_to_other_rows(
     labels_by_row = dict(zip(map(bytes, features), labels.tolist(), strict=True))
     expected = COUNTS.tolist() if is_converted else [*6 * [0], *6 * [13], *11 * [None], 3]
     assert [labels_by_row.get(bytes(row)) for row in FEATURES] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="added_zone_shifts_earlier_rows")
+async def test_a_sensor_that_changes_its_zone_as_the_option_is_added_gets_no_wrong_label(
+    call_agent, tmp_path
+):
+    """The sensor's clock is in UTC, and then 15 minutes ahead. No import has stated a zone."""
+    await call_agent(format_rows(FEATURES[:-1], time=TIMES[:-1].astype("M8[s]")))
+    last_row = format_rows(FEATURES[-1:], time=(TIMES[-1:] + 900).astype("M8[s]"))
+    await call_agent(last_row, "--time-zone", "+00:15")
+    lines = "".join(f"{time},{label}\n" for label, time in enumerate(STARTS))
+    (path := tmp_path / "staff.csv").write_text("time,label\n" + lines)
+    run_cli("site", "label", path, "--state", tmp_path / "state")
+    with SiteStore(tmp_path / "state") as store:
+        features, labels, _ = store.model.get_samples()
+    counts_by_row = dict(zip(map(bytes, FEATURES), COUNTS.tolist(), strict=True))
+    expected = [counts_by_row[bytes(row)] for row in features]
+    with check_promise():
+        assert labels.tolist() == expected
 
 
 def test_statements_keep_their_order_in_the_clock_times_of_a_repeated_hour():

@@ -111,15 +111,17 @@ class SavedModel:
             (seconds, hour) for hour, seconds in self._store.row_arrival_times.items()
         )
         # A backlog brings many hours at once.
-        new_hours = {hour for seconds, hour in arrivals if seconds > scan_time}
+        new_hours = {hour for seconds, hour in arrivals if seconds >= scan_time}
         self.label_new_rows(new_hours | {hour for _, hour in arrivals[-2:]})
 
     def expire_rows(self) -> None:
         """Erase the rows that are past their retention, without saving. A failure is logged."""
         with self._disk_lock:
             try:
+                # Taken before the scan, so that `recover_rows` labels the hours that it finds.
+                scan_time = float(time.time())
                 self._store.expire_rows()
-                self._store.row_scan_time = float(time.time())
+                self._store.row_scan_time = scan_time
             except OSError as error:
                 _logger.error("cannot erase the expired rows: %s", error)
 
@@ -147,6 +149,8 @@ class SavedModel:
         if self._store.row_history:
             self.label_new_rows(self._store.row_history.take_new_hours(0))
         with self.change_store() as store:
+            # The scanned hours have their labels, so the next start need not read them again.
+            store.row_scan_time = float(time.time())
             store.require_checkpoint()
         if store.row_history:
             store.row_history.sync_rows()
