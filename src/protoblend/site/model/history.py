@@ -13,8 +13,10 @@ from protoblend.site.arrays import ClassMeans, Floats
 _SUPPORT_DECAY = 0.997
 # If all later blends are empty, the last one expires after this many rounds, which are 11 days.
 _MAX_AGE_ROUND_COUNT = 1584
-# A larger step is no age. The site was offline for 16 days, or the cluster was restored: its first
-# round is then in Unix milliseconds, and no restore serves a blend within 2.3 s.
+# The first round of a restored cluster is in Unix milliseconds. No other cluster reaches this one.
+_MIN_RESTORED_ROUND = 10**9
+# A larger step to such a round is no age. The site was offline for 16 days, or the cluster was
+# restored meanwhile, and no restore serves a blend within 2.3 s.
 _MAX_ROUND_STEP = 2304
 # A fit is most of a round's CPU time. A blend in which no class moves by this share of the step
 # between two counts is therefore applied only every few rounds.
@@ -56,7 +58,7 @@ class BlendHistory:
 
     def apply_empty_blend(self, round_number: int) -> "BlendHistory | None":
         """Return the history after a round without peers, or None if it has expired."""
-        if round_number - self.round > _MAX_ROUND_STEP:
+        if round_number >= _MIN_RESTORED_ROUND and round_number - self.round > _MAX_ROUND_STEP:
             return replace(self, round=round_number)
         # The rounds of another cluster may be lower.
         return None if abs(round_number - self.round) > _MAX_AGE_ROUND_COUNT else self
