@@ -7,10 +7,11 @@ SIGTERM also dropped the counts that a slow reader had not read yet.
 SIGHUP had no handler.
 
 **Fix.** Both signals save the site and then wait up to 5 s for the output. Further signals do not
-interrupt that, so a stalled disk now needs SIGKILL. An ignored SIGHUP stays ignored. At the end of its
+interrupt that. An ignored SIGHUP stays ignored. At the end of its
 input the agent still waits for its reader without a limit, as `| less` requires.
 
 **Limit.** At any timeout, a disk that has stalled for good and one that finishes a second later have shown the agent the same. An exit
-loses the state on the second, so the save has no timeout. After 5 s the agent logs why it waits, and its supervisor's SIGKILL decides.
+loses the state on the second, so the save at first had no timeout, and a stalled disk needed SIGKILL. Now the agent logs after 5 s why it waits, and gives up after 20 s.
+That loses only recent rows, because the labels before each printed count are on disk already.
 
 **Test.** `tests/unit/site/agent/test_signals.py`.

@@ -1,5 +1,6 @@
 """A line is a header by its own text. One that may be another header ends the input."""
 
+import contextlib
 import io
 import itertools
 import os
@@ -13,6 +14,7 @@ from protoblend.csv_input.columns import ColumnOptions
 from protoblend.csv_input.records import open_csv
 from protoblend.csv_input.rows import Row, RowReader
 from tests.support.agent_rows import PipeInput
+from tests.support.promises import BrokenPromiseError, check_promise
 
 VALUES = {"time": "1800000060", "label": "12", "a": "-13.5", "b": "2e3", "note": "ok", "seq": "7"}
 EXPECTED_ROW = ({"a": -13.5, "b": 2000}, 12, 1800000060)
@@ -283,6 +285,23 @@ def test_site_of_an_earlier_release_passes_a_log_line_like_a_header_with_the_adv
         list(RowReader(PipeInput(text), is_strict=False))
     options = ColumnOptions(ignored_lines=shlex.split(str(error.value).split("--ignore-line ")[1]))
     assert len(list(RowReader(PipeInput(text), options, is_strict=False))) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="log_line_stops_narrow_sensor")
+def test_log_line_with_commas_does_not_stop_a_new_sensor_of_three_columns():
+    reader = RowReader(PipeInput(f"label,a,b\n{ROWS}Link up, channel 1, width 20\n{ROWS}"))
+    with check_promise(AmbiguousInputError):
+        assert sum(isinstance(row, Row) for row in reader) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="prose_header_is_misread")
+def test_site_of_an_earlier_release_reads_no_row_under_a_renamed_header_in_prose():
+    rows, text = [], f"label,a,b\n{ROWS}RSSI 1, RSSI 2, Head count\n{ROWS}"
+    with contextlib.suppress(AmbiguousInputError):
+        rows.extend(RowReader(PipeInput(text), is_strict=False))
+    assert [type(row) for row in rows[:3]] == 3 * [Row]
+    with check_promise():
+        assert not any(isinstance(row, Row) and row.label == 4 for row in rows[3:])
 
 
 def test_line_with_a_unix_time_is_no_header():

@@ -16,6 +16,7 @@ from protoblend.protocol.errors import ErrorCode, UnavailableError
 from protoblend.storage import segments
 from protoblend.storage.segments import SegmentKey
 from tests.support.devices import hide_timestamps
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Clock, Gate
 
 KEY = SegmentKey("uploads", 1)
@@ -285,6 +286,20 @@ async def test_a_backfill_waits_for_an_unreachable_node_unless_it_lacked_the_rec
     with contextlib.nullcontext() if is_loss_known else pytest.raises(UnavailableError):
         await repairer.repair(include_open_round=True)
     assert (KEY in repairer.lost_segments) == is_loss_known
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="known_loss_blocks_node_removal")
+async def test_a_backfill_after_a_restart_needs_no_node_that_lacked_the_records(cluster):
+    """`nodes remove` waits for this backfill."""
+    await create_closed_round(cluster)
+    for node in cluster.nodes.values():
+        delete_uploads(node)
+    await cluster.nodes["a"].repairer.repair()
+    assert cluster.nodes["a"].repairer.lost_segments == {KEY}
+    cluster.nodes["c"].is_reachable = False
+    node = await cluster.start_node("a")
+    with check_promise(UnavailableError):
+        await node.repairer.repair(include_open_round=True)
 
 
 async def test_a_long_scrub_leaves_time_for_repairs_and_reaches_every_file(
