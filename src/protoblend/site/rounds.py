@@ -45,6 +45,8 @@ MISSED_BLEND_TIMEOUT_SECONDS = 5.0
 _MAX_BLEND_DELAY_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 1.0
 _SETTINGS_TIMEOUT_SECONDS = 5.0
+# A background upload reads older settings again.
+_MAX_SETTINGS_AGE_SECONDS = 1.0
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -237,7 +239,9 @@ class RoundRunner:
             if current.round != round_number or poll.done():
                 break
             await asyncio.wait([poll], timeout=current.seconds_until_close + _POLL_INTERVAL_SECONDS)
-        await asyncio.sleep(random.uniform(0, current.seconds_until_close / 2))
+        await asyncio.sleep(delay_seconds := random.uniform(0, current.seconds_until_close / 2))
+        if delay_seconds > _MAX_SETTINGS_AGE_SECONDS:
+            await self._fetch_settings(self._client.schedule.seconds_until_close / 2)
 
     async def _wait_for_new_token(self, previous_token: str | None) -> None:
         with contextlib.suppress(TimeoutError):

@@ -2,7 +2,9 @@ import asyncio
 import errno
 import os
 import shutil
+from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -10,6 +12,8 @@ from protoblend import ClusterUnavailableError, StateError, create_encoder
 from protoblend.protocol.blends import request_compact_blend
 from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.errors import ErrorCode
+from protoblend.protocol.messages import CurrentRound
+from protoblend.protocol.site_settings import SiteConfiguration, SiteSettings
 from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site import rounds
 from protoblend.site.state.store import SiteStore
@@ -17,6 +21,7 @@ from tests.support.agent_rows import draw_features
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
     answer_with,
+    build_message_response,
     build_problem_response,
     lose_upload_response,
 )
@@ -113,6 +118,36 @@ async def test_background_rounds_outlast_a_refusal(cluster, create_site, monkeyp
     await wait_until(lambda: (2, 1) in cluster.uploads)
     assert site.last_blend.round == 1
     assert cluster.uploads[2, 1].tags.items() >= {("room_type", "bus"), (MODE_TAG, "shadow")}
+
+
+async def test_background_upload_has_the_settings_that_changed_during_its_delay(
+    cluster, create_site, monkeypatch
+):
+    settings = SiteSettings()
+
+    async def add_configuration(request, handler):
+        response = await handler(request)
+        if request.path != "/v1/rounds/current":
+            return response
+        current = msgspec.msgpack.decode(response.body, type=CurrentRound)
+        current = msgspec.structs.replace(current, configuration=SiteConfiguration(settings))
+        return build_message_response(current)
+
+    def draw_delay(_, max_seconds):
+        """The longer delay is that before the upload."""
+        nonlocal settings
+        if max_seconds <= 1:
+            return 0
+        settings = SiteSettings(room_type="tram")
+        return 1.01
+
+    monkeypatch.setattr(rounds, "random", SimpleNamespace(uniform=draw_delay))
+    cluster.set_fault(add_configuration)
+    create_site(tags={"room_type": "bus"}).start()
+    await wait_until(lambda: (1, 1) in cluster.uploads)
+    cluster.close_round()
+    await wait_until(lambda: (2, 1) in cluster.uploads)
+    assert [cluster.uploads[number, 1].tags["room_type"] for number in (1, 2)] == ["bus", "tram"]
 
 
 async def test_site_reports_the_samples_that_it_does_not_use(create_site, caplog):
