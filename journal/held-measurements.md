@@ -15,6 +15,7 @@ a class of ordinary rows, and for a part of the features, as when one of two lin
 | Two rows have one measurement if they share 4 times as many nonzero values as differ. They must share 8, of which a fraction counts twice, and 4 distinct ones | Sparse, padded, saturated and narrow integer rows share values by chance |
 | Values are equal within 1% of both their size and the site's spread | A hold may have other last digits. A quiet class of small values has none |
 | One gain or offset of the whole row is removed first, unless that explains 90% of the site's blocks | A held measurement may be scaled by a new RSSI. A sensor of proportional columns measures just that gain |
+| Blocks near the class's median are no hold if a third of its nonzero features leave the median by a tenth of the site's spread, and return | [Quiet integers](bugs/bug-quiet-integer-sensor-shares-nothing.md) change seldom, but in most features. A hold's new values are always in the same few |
 | A class with under three measurements has no prototype | As for a class with under three rows |
 | Of consecutive blocks of one measurement, only the first is published | A long hold would become the prototype |
 | That block's values are rounded to a secret grid, with an error of 0.8 deviations. So is a continuous feature that is constant in any block | The error is the same in each sample, so neither a longer hold nor more uploads average it out. Zero stays zero |
@@ -45,4 +46,5 @@ The rows alone cannot tell these from ordinary ones:
 - A part of the features, if no block of the site shows their spread.
 - A hold with a changing gain, or with noise in its last digits, at a site that has almost no other rows.
 
-In the other direction, a sensor shares nothing if 8 or more constant, nonzero columns of 4 values outnumber its live ones 4 to 1. `--ignore-column` removes them.
+In the other direction, a sensor shares nothing if 8 or more constant, nonzero columns of 4 values outnumber its live ones 4 to 1. `--ignore-column` removes them, as a warning says.
+A fraction counts twice, so 4 constant fractions beside one live column are enough. A class that is 400 times quieter than the site's others is withheld too.

@@ -27,6 +27,10 @@ _ALIGNMENT_FEATURE_COUNT = 15
 _MAX_ALIGNED_SHARE = 0.9
 # A feature is continuous if it has three values in this share of the blocks in which it varies.
 _MIN_CONTINUOUS_SHARE = 2 / 3
+# A class is quiet if this share of its nonzero features leave their usual value and return to it.
+_MIN_QUIET_SHARE = 1 / 3
+# A change of up to this many tolerances may be noise in the last digits of a hold.
+_MIN_STEP_RATIO = 10
 # The mean range of three normal values, in standard deviations.
 _RANGE_RATIO = 1.7
 
@@ -47,9 +51,29 @@ class HoldDetector:
             is_held[is_held] = self._match_rows(rows[is_held, 0], rows[is_held, 2])
         return is_held
 
-    def select_blocks(self, rows: Floats, is_held: Booleans) -> Booleans:
+    def find_quiet_blocks(self, rows: Floats, is_held: Booleans) -> Booleans:
+        """Mark the blocks of `is_held` that are separate measurements near the class's median.
+
+        Coarse values of a quiet room seldom change, but in time most features do. The new values
+        of a hold are always those of the same few features.
+        """
+        is_quiet = is_held.copy()
+        if is_held.any():
+            median = np.sort(rows[:, 0], axis=0)[[len(rows) // 2]]
+            is_quiet[is_held] = self._compare_values(rows[is_held, 0], median)
+            values = rows[is_quiet].reshape(-1, rows.shape[2])
+            is_usual = np.abs(values - median) <= _MIN_STEP_RATIO * self._tolerances
+            is_enclosed = np.logical_or.accumulate(is_usual)
+            is_enclosed &= np.logical_or.accumulate(is_usual[::-1])[::-1]
+            # A zero may stand for a missing value.
+            has_returned = (is_enclosed & ~is_usual & (values != 0)).any(axis=0)
+            is_quiet &= has_returned[median[0] != 0].sum() > _MIN_QUIET_SHARE * (median != 0).sum()
+        return is_quiet
+
+    def select_blocks(self, rows: Floats, is_held: Booleans, is_quiet: Booleans) -> Booleans:
         """Mark the blocks to publish: none with too few measurements, and one of each hold."""
-        is_selected = np.full(len(rows), self._is_diverse(rows[:1]) or self._is_diverse(rows))
+        is_diverse = is_quiet.any() or self._is_diverse(rows[:1]) or self._is_diverse(rows)
+        is_selected = np.full(len(rows), is_diverse)
         previous = None
         for index in np.flatnonzero(is_held):
             if previous is not None and self._match_rows(rows[index, :1], previous)[0]:

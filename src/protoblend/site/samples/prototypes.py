@@ -1,6 +1,7 @@
 """The prototypes that a site publishes: each class's mean over its complete blocks, with noise."""
 
 import functools
+import logging
 from typing import cast
 
 import numpy as np
@@ -16,12 +17,19 @@ from protoblend.site.samples.store import SampleStore
 _MAX_AFFINE_ERROR = 1e-3
 # The mask may move a mean beyond the range of an upload's values.
 _MAX_FLOAT32 = float(np.finfo(np.float32).max)
+_HELD_WARNING = (
+    "the site shares no prototype, because at least 80% of the features do not change between the "
+    "samples of a count. Check that the sensor measures anew for each row, and remove constant "
+    "columns, as with --ignore-column"
+)
+
+_logger = logging.getLogger("protoblend.site")
 
 
 def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMeans:
     """One class at a time, so that a prototype's rounding depends on no other class."""
     classes, secret = _encode_classes(store, encoder), store.mask_secret
-    labels, counts, means = [], [], []
+    labels, counts, means, held_class_count = [], [], [], 0
     if classes:
         site_features = store.samples["features"][
             _group_samples(store, store.find_published_samples())[0]
@@ -31,7 +39,10 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
     for label, (rows, is_member) in classes.items():
         blocks = _create_blocks(store, is_member)
         is_held = detector.find_held_blocks(blocks.rows)
-        if not (is_selected := detector.select_blocks(blocks.rows, is_held)).any():
+        is_quiet = detector.find_quiet_blocks(blocks.rows, is_held)
+        is_held &= ~is_quiet
+        if not (is_selected := detector.select_blocks(blocks.rows, is_held, is_quiet)).any():
+            held_class_count += 1
             continue
         if not is_selected.all():
             _, indices = np.unique(store.memberships.blocks[is_member], return_inverse=True)
@@ -59,6 +70,8 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
             labels.append(label)
             counts.append(len(rows))
             means.append(mean.clip(-_MAX_FLOAT32, _MAX_FLOAT32))
+    if held_class_count and not labels:
+        _logger.warning(_HELD_WARNING)
     means_array = np.reshape(means, (-1, encoder.dimension))
     return ClassMeans(np.array(labels, np.int64), np.array(counts, np.float64), means_array)
 

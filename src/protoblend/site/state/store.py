@@ -411,6 +411,14 @@ class SiteStore(SiteContent):
         if plan != current_plan or not spaces.is_same_encoder(encoder, self.encoder):
             self.model.set_encoder(spaces.apply_plan(encoder, plan))
             self.require_checkpoint()
+            if names and plan.input_indices and not is_untrained_encoder(encoder):
+                _logger.warning(
+                    "the encoder gets the features in the order of its space's first site, which "
+                    "starts with %s. If this site's order is right, run `protoblend spaces replace "
+                    "%s --from-site ID`",
+                    [names[index] for index in np.argsort(plan.input_indices)[:5]],
+                    plan.space,
+                )
         self.settings.applied_plan = plan, encoder.space
 
     def _load_state(self, legacy_files: LegacyStateFiles) -> None:

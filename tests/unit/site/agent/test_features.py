@@ -22,6 +22,7 @@ from tests.support.agent_rows import (
     parse_counts,
 )
 from tests.support.mock_cluster import SITE_ID
+from tests.support.promises import BrokenPromiseError, check_promise
 
 LABELS = np.repeat(np.arange(5), 9).tolist()
 TRAINING_FEATURES = draw_features(LABELS, seed=0)
@@ -79,6 +80,35 @@ async def test_trained_encoder_gets_the_listed_order_at_an_existing_site(
         assert parse_counts(await call_agent(text, *options)) == COUNTS
         assert np.allclose(get_latest_upload(cluster).get_prototypes(), expected, atol=0.01)
         text = format_rows(FEATURES, order=range(FEATURE_COUNT)[::-1])
+
+
+async def test_agent_warns_if_the_space_overrides_the_listed_order(call_agent, tmp_path, caplog):
+    encoder = Encoder(np.random.default_rng(0).normal(size=(FEATURE_COUNT, 6)))
+    encoder.save(path := tmp_path / "encoder.npz")
+    text = format_rows(TRAINING_FEATURES, LABELS, order=range(FEATURE_COUNT)[::-1])
+    await call_agent(text, "--encoder", path)
+    assert "spaces replace" not in caplog.text
+    names = [f"f{index}" for index in range(FEATURE_COUNT)]
+    await call_agent(text, "--encoder", path, "--feature-columns", ",".join(names))
+    assert f"starts with {names[::-1][:5]}" in caplog.text
+    assert f"spaces replace {encoder.space} --from-site" in caplog.text
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="first_order_overrides_feature_columns"
+)
+@pytest.mark.usefixtures("disable_noise")
+async def test_listed_order_corrects_a_first_run_in_another_order(cluster, call_agent, tmp_path):
+    encoder = Encoder(np.random.default_rng(0).normal(size=(FEATURE_COUNT, 6)))
+    encoder.save(path := tmp_path / "encoder.npz")
+    text = format_rows(TRAINING_FEATURES, LABELS, order=range(FEATURE_COUNT)[::-1])
+    await call_agent(text, "--encoder", path)
+    names = ",".join(f"f{index}" for index in range(FEATURE_COUNT))
+    await call_agent(text, "--encoder", path, "--feature-columns", names)
+    expected = encoder.encode(TRAINING_FEATURES).reshape(5, 9, -1).mean(axis=1)
+    prototypes = get_latest_upload(cluster).get_prototypes()
+    with check_promise():
+        assert np.allclose(prototypes, expected, atol=0.01)
 
 
 async def test_agent_opens_a_state_whose_names_have_uppercase(call_agent, create_site, tmp_path):

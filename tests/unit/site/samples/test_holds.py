@@ -5,6 +5,7 @@ import pytest
 
 from benchmarks.upload_privacy import QuadraticEncoder
 from protoblend import SiteModel, create_encoder
+from tests.support.promises import BrokenPromiseError, check_promise
 
 FEATURE_COUNT, LABEL = 32, 7
 MEANS = np.random.default_rng(0).uniform(10, 40, FEATURE_COUNT)
@@ -121,6 +122,58 @@ def test_ordinary_rows_are_published(name, row_count):
     # The last block may be open.
     assert count > row_count - 3
     assert compute_error(prototype, rows.mean(axis=0)) < 1.5 * np.sqrt(rows.var(0).mean() / count)
+
+
+def draw_quiet_rows(row_count, feature_count=FEATURE_COUNT):
+    """Return integers of which about 5% differ from their usual value."""
+    noise = np.random.default_rng(6).normal(0, 0.25, (row_count, feature_count))
+    return (20 + np.arange(feature_count) + noise).round()
+
+
+@pytest.mark.parametrize("feature_count", [16, 52])
+def test_quiet_integers_that_seldom_change_are_published(feature_count):
+    rows = draw_quiet_rows(60, feature_count)
+    count, prototype = publish_rows(SiteModel(create_encoder(feature_count)), rows)
+    assert count > 50
+    assert compute_error(prototype, rows.mean(axis=0)) < 0.1
+
+
+def test_hold_in_a_quiet_class_is_published_in_one_block():
+    model = create_model(0)
+    count = publish_rows(model, draw_quiet_rows(90))[0]
+    rows = hold_rows(draw_rows(30)).round()
+    rows[:, -1] = np.arange(30)
+    assert 80 < count < publish_rows(model, rows)[0] <= 90 + 2 + 3
+
+
+@pytest.mark.parametrize("change", ["missing values", "one new value per row"])
+def test_hold_with_changes_in_varying_features_is_not_quiet(change):
+    rows = hold_rows(draw_rows(FEATURE_COUNT)).astype(np.float32)
+    if change == "missing values":
+        np.fill_diagonal(rows, 0)
+    else:
+        rows += np.tril(np.ones_like(rows))
+    assert publish_rows(create_model(), rows)[0] < FEATURE_COUNT / 2
+
+
+def test_hold_with_jitter_near_the_tolerance_is_not_quiet():
+    rows = hold_rows(draw_rows(90)) + np.random.default_rng(3).normal(0, 0.005, (90, FEATURE_COUNT))
+    assert publish_rows(create_model(300), rows)[0] == 0
+
+
+@pytest.mark.parametrize("ordinary_count", [0, 60])
+def test_site_warns_if_every_class_is_withheld(caplog, ordinary_count):
+    publish_rows(create_model(ordinary_count), hold_rows(draw_rows(30)))
+    assert ("shares no prototype" in caplog.text) == (not ordinary_count)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="constant_columns_stop_sharing")
+def test_sensor_with_mostly_constant_columns_shares():
+    rows = np.c_[draw_rows(30)[:, :2], np.tile(np.arange(1, 9), (30, 1))]
+    assert publish_rows(SiteModel(create_encoder(9)), rows[:, :9])[0] == 30
+    count = publish_rows(SiteModel(create_encoder(10)), rows)[0]
+    with check_promise():
+        assert count == 30
 
 
 def test_only_block_of_a_site_may_have_two_proportional_rows():
