@@ -2,12 +2,14 @@
 
 import functools
 import hashlib
+import itertools
 from collections.abc import Iterable
 from typing import get_args
 
 import msgspec
 import numpy as np
 
+from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.native.averaging import MAX_FLOAT32
 from protoblend.aggregation.rounds import PreparedRound
 from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, encode_blend
@@ -23,6 +25,7 @@ GOLDEN_DIGESTS = {
     3: "245ff65c8b8f3e2d48804e9ebb28ad75a47720ae4a322615f83fdcc281078c20",
     4: "6ed7d2a4bec0e64df4bece04e2a6e19c2346e30f541bedd38f4f895eb42c3dac",
     5: "180bda221329f98fbab21ca92b3ce30609b75d52539e7edfafc8d54443540bc0",
+    6: "02cc38f4a046b36320e6620769db745f77541a33b42f8ed98b69cfa2d7ef9b51",
 }
 _COHORT_COUNT = 5
 
@@ -74,6 +77,8 @@ def compute_golden_digest(algorithm_version: int) -> str:
         rounds.append(("peer", {}, _build_irregular_uploads()))
     if algorithm_version >= 5:
         rounds.append(("peer", {}, _build_cohort_uploads()))
+    if algorithm_version >= 6:
+        rounds.append(("peer", {}, _build_small_cohort_uploads()))
     digest = hashlib.sha256()
     for strategy, parameters, uploads in rounds:
         record = RoundRecord(
@@ -120,6 +125,35 @@ def _build_cohort_uploads() -> dict[str, Upload]:
             rows = np.frombuffer(stream, np.int8).reshape(-1, 9) // 8 + np.int64(offset)
             rows = rows + np.outer(classes, np.arange(-400, 500, 100))
             uploads[site_id] = create_upload(space, classes, [30] * len(classes), rows, tags)
+    return uploads
+
+
+def _build_small_cohort_uploads() -> dict[str, Upload]:
+    """Return the cases that algorithm version 6 treats differently."""
+
+    def draw_values(name: str, row_count: int) -> Integers:
+        stream = hashlib.shake_128(name.encode()).digest(9 * row_count)
+        return np.frombuffer(stream, np.int8).reshape(-1, 9).astype(np.int64)
+
+    uploads, classes = {}, [*range(6)]
+    # The space, its numbers of kinds of hardware and of sites in a cohort, the scale of the
+    # differences between cohorts, and the error of its first site in one feature of some classes.
+    for space, hardware_count, site_count, separation, error, wrong_classes in (
+        ("singletons", 4, 1, 4, 0, []),
+        ("near-pairs", 3, 2, 1, 0, []),
+        ("far-pairs", 3, 2, 16, 0, []),
+        ("mixed-types", 1, 5, 0, 0, []),
+        ("wrong-row", 1, 2, 16, 2**22, [5]),
+        ("wrong-feature", 1, 2, 16, 2**26, classes),
+    ):
+        room_types = ["bus"] if error else ["bus", "shop"]
+        cohorts = itertools.product(room_types, range(hardware_count), range(site_count))
+        for index, (room_type, hardware, _) in enumerate(cohorts):
+            offset, slope = separation * draw_values(f"{room_type} {hardware}", 2)
+            rows = offset + np.outer(classes, slope) + draw_values(f"{space}-{index}", len(classes))
+            rows[wrong_classes, 0] += error * (index == 0)
+            tags = {ROOM_TYPE_TAG: room_type, HARDWARE_TAG: str(hardware)}
+            uploads[f"{space}-{index}"] = create_upload(space, classes, [30] * 6, rows, tags)
     return uploads
 
 

@@ -50,6 +50,13 @@ class Stages(NamedTuple):
     # A peer adds a limited support, so a high support needs many peers.
     caps_support: bool = False
 
+    # A cohort of up to three sites takes no peer and no scale from distant cohorts.
+    separates_small_cohorts: bool = False
+    # Neither site of a pair can hide its own error in a feature weight or in the fleet scale.
+    bounds_pair_scales: bool = False
+    # A labelled site with enough peers of its room type takes none of another type.
+    excludes_other_types: bool = False
+
 
 STAGES = {1: Stages()}
 STAGES[2] = STAGES[1]._replace(
@@ -81,4 +88,7 @@ STAGES[5] = STAGES[4]._replace(
     samples_highest_classes=True,
     digests_room_types=True,
     caps_support=True,
+)
+STAGES[6] = STAGES[5]._replace(
+    separates_small_cohorts=True, bounds_pair_scales=True, excludes_other_types=True
 )

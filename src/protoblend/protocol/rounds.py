@@ -15,7 +15,7 @@ from protoblend.protocol.room_types import ALL_ROOM_TYPES
 Strategy = Literal["peer", "fedapa", "fedproto"]
 DIGEST_SIZE_BYTES = 32
 # Any change to the bytes of a blend needs a new version.
-NEWEST_ALGORITHM_VERSION = 5
+NEWEST_ALGORITHM_VERSION = 6
 # A receipt may refer to a payload that was stored up to this many rounds before its own.
 MAX_PAYLOAD_AGE_ROUNDS = 144
 # Deltas of manifests and checkpoints grow with their base's age, which this many rounds limit.

@@ -16,6 +16,7 @@ from tests.support.linear_sites import (
     create_cohort,
     create_linear_upload,
 )
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import compute_blends, prepare_round
 
 CLASSES = tuple(range(11))
@@ -265,3 +266,32 @@ def test_curve_with_a_slow_start_keeps_its_high_classes(signal):
         for index, count in enumerate(class_counts)
     }
     assert compute_blends(uploads)["bus-0"].classes == tuple(range(21))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="sole_holder_offset_stays: the alignment removes only a share of a peer's offset",
+)
+def test_offset_of_a_sole_holder_is_removed_beside_empty_rooms():
+    gains, uploads = np.random.default_rng(3).uniform(-2, 2, 9), {}
+    for index, gain in enumerate(gains):
+        uploads |= create_cohort("bus", [index], [0] if index else CLASSES, BUS_TAGS, offset=gain)
+    blend = compute_blends(uploads)["bus-8"]
+    assert blend.classes == CLASSES
+    expected = create_linear_upload("bus", 0, CLASSES, {}, noise=0, offset=gains[8])
+    with check_promise():
+        assert abs((blend.get_prototypes() - expected.get_prototypes())[1:].mean()) < 0.3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="wrong_lowest_class_of_sole_holder_passes: a saturating signal can take any first step",
+)
+@pytest.mark.parametrize("seed", [61, 97])
+def test_wrong_lowest_class_of_a_sole_holder_causes_no_gross_error(seed):
+    score = score_fleet(seed, NEWEST_ALGORITHM_VERSION, empty_counts=(0, 1))
+    assert score["healthy fleets: blends with a gross error"] == 0
+    with check_promise():
+        assert score["faulty fleets: blends with a gross error"] == 0

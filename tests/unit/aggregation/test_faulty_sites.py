@@ -12,6 +12,7 @@ from tests.support.linear_sites import (
     create_cohort,
     create_linear_upload,
 )
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import compute_blends, prepare_round
 
 # The true values are below 10, and a site's noise is 0.05.
@@ -177,3 +178,28 @@ def test_sole_holder_whose_first_person_causes_the_whole_signal_keeps_its_occupi
     blend = compute_blends(uploads)["shop-0"]
     assert blend.classes == tuple(range(1, 21))
     assert np.abs(blend.get_prototypes() - curve[1:]).max() < MAX_ERROR
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="small_error_of_sole_holder_passes: only a slope of about five steps is refused",
+)
+def test_moderately_wrong_class_of_a_sole_holder_is_not_passed_on():
+    uploads = create_cohort("bus", range(40), range(4), BUS_TAGS)
+    uploads |= create_cohort("bus", [41], range(5), BUS_TAGS, faults=[((4, 0), 10)])
+    error = compute_max_error("bus", compute_blends(uploads).values(), range(5))
+    with check_promise():
+        assert error < MAX_ERROR
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="steep_sole_holder_is_rejected: a step far beyond a logarithmic curve's looks faulty",
+)
+def test_sole_holder_whose_first_person_causes_the_whole_signal_is_kept():
+    uploads = create_saturating_fleet([range(10, 15)] * 10 + [range(21)], 0.2)[1]
+    classes = compute_blends(uploads)["shop-0"].classes
+    with check_promise():
+        assert classes == tuple(range(21))

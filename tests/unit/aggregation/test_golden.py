@@ -5,16 +5,19 @@ import pytest
 
 from protoblend.aggregation import columns, golden, references, sites, verify_golden_digest
 from protoblend.aggregation.peer import blender, cold_start, rule, space
-from protoblend.aggregation.peer.blending import cohort_ranges, tiles
+from protoblend.aggregation.peer.blending import cohort_ranges, curves, tiles
 from protoblend.aggregation.peer.cold_start import list_required_tags
 from protoblend.aggregation.peer.search import (
     cells,
     local_scales,
+    pair_variances,
     refinement,
     room_types,
+    small_cohorts,
     space_statistics,
     type_classifier,
 )
+from protoblend.aggregation.versions import STAGES
 from protoblend.protocol.parameters import PARAMETER_RANGES
 from protoblend.protocol.rounds import RoundRecord
 
@@ -110,3 +113,24 @@ def test_digest_of_version_4_depends_on_step(monkeypatch, module, name, replacem
 def test_digest_of_version_5_depends_on_step(monkeypatch, owner, name, replacement):
     monkeypatch.setattr(owner, name, replacement)
     assert golden.compute_golden_digest(5) != golden.GOLDEN_DIGESTS[5]
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "replacement"),
+    [
+        (small_cohorts, "_MIN_GAP_RATIO", 1e30),
+        (small_cohorts, "is_scale_between_types", lambda *arguments, max_size: False),
+        (small_cohorts.SmallCohorts, "find_indices", lambda _, table, sites, *rest: sites * 0 - 1),
+        (pair_variances, "_MAX_SQUARE_RATIO", 1e30),
+        (curves, "_MAX_LIMIT_STEP_RATIO", 1e30),
+    ],
+    ids=["gaps", "singletons", "bandwidths", "pair-variances", "limits"],
+)
+def test_digest_of_version_6_depends_on_step(monkeypatch, owner, name, replacement):
+    monkeypatch.setattr(owner, name, replacement)
+    assert golden.compute_golden_digest(6) != golden.GOLDEN_DIGESTS[6]
+
+
+def test_digest_of_version_6_depends_on_excluded_types(monkeypatch):
+    monkeypatch.setitem(STAGES, 6, STAGES[6]._replace(excludes_other_types=False))
+    assert golden.compute_golden_digest(6) != golden.GOLDEN_DIGESTS[6]

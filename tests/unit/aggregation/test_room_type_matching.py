@@ -5,6 +5,7 @@ import re
 import pytest
 
 from tests.support.linear_sites import BUS_TAGS, HOTEL_TAGS, create_cohort, create_linear_upload
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import compute_blends, prepare_round
 
 CLASSES = (0, 1, 2, 3)
@@ -145,3 +146,17 @@ def test_site_whose_mean_refutes_its_tag_gets_one_type_and_affects_no_other_site
 
     assert list_peer_types("new") == {"hotel"}
     assert all(list_peer_types(site_id) == {site_id.split("-")[0]} for site_id in uploads)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="right_tag_is_overruled: a mean that is near only another type counts as a wrong tag",
+)
+def test_bus_with_the_mean_of_hotel_rooms_does_not_learn_from_them():
+    uploads = create_cohort("bus", range(20), CLASSES, BUS_TAGS)
+    uploads |= create_cohort("hotel", range(20), CLASSES, HOTEL_TAGS)
+    uploads["new"] = create_linear_upload("hotel", 50, [], BUS_TAGS)
+    peers = prepare_round(uploads).explain_blend("new")[1].peers
+    with check_promise():
+        assert not any(peer.site_id.startswith("hotel") for peer in peers)

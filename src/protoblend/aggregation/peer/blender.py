@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
+from protoblend.aggregation.peer.blending.curves import bound_limits
 from protoblend.aggregation.peer.blending.fleet import Fleet
 from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
@@ -22,13 +23,18 @@ from protoblend.aggregation.peer.search.local_scales import Candidates, LocalSca
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
 from protoblend.aggregation.peer.search.selection import list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import list_uploaded_rows
+from protoblend.aggregation.peer.search.small_cohorts import NO_COHORT
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.peer.search.type_limits import (
     TypeRules,
     limit_classes,
     mark_other_types,
 )
-from protoblend.aggregation.peer.search.unlike_curves import TYPE_SAMPLE_SIZE, remove_unlike_curves
+from protoblend.aggregation.peer.search.unlike_curves import (
+    TYPE_SAMPLE_SIZE,
+    mark_comparable,
+    remove_unlike_curves,
+)
 from protoblend.aggregation.peer.space import PeerSpace, compute_noise
 from protoblend.aggregation.sites import (
     CLASS_BITS,
@@ -259,6 +265,8 @@ class PeerBlender:
                 queries, masks, types, self._noise[sites], limits, self._limit_factors[sites]
             )
             limits = scales.raise_limits(scale_queries, keys, nearest_keys, candidates)
+        if space.fleet.stages.bounds_pair_scales:
+            limits = bound_limits(space.fleet.curves, indices, limits)
         return keys, limits
 
     def _blend_sites(
@@ -276,11 +284,18 @@ class PeerBlender:
             self._parameters,
         )
         compares_curves = self._space.compares_curves and parameters.room_type_penalty > 0
+        small_cohorts = self._space.small_cohorts
 
         def compare_part(part: Integers) -> tuple[Integers, Floats]:
             keys, limits = self._compare_sites(part, candidates, scales, fleet)
             if types and compares_curves:
                 is_other = mark_other_types(self._room_types.indices[part], types.indices[peers])
+                rows = self._rows.select_sites(part)
+                remove_unlike_curves(keys, is_other, rows, peer_rows, weights)
+            if small_cohorts and small_cohorts.are_singletons:
+                part_types = self._get_types(part)
+                is_other = small_cohorts.mark_other_cohorts(self._table, part, part_types, peers)
+                is_other &= mark_comparable(self._table.class_masks[part], fleet.class_masks[peers])
                 rows = self._rows.select_sites(part)
                 remove_unlike_curves(keys, is_other, rows, peer_rows, weights)
             return keys, limits
@@ -294,11 +309,16 @@ class PeerBlender:
             is_inside = ranges.mark_inside(
                 self._table, sites, queries.addresses, self._get_types(sites)
             )
+        cohorts = np.full(len(sites), NO_COHORT)
+        if small_cohorts:
+            cohorts = small_cohorts.find_indices(
+                self._table, sites, self._get_types(sites), self._reference_indices[sites]
+            )
         if types is None:
-            reach = Reach(np.ones(len(sites)), np.ones(len(sites)), is_inside)
+            reach = Reach(np.ones(len(sites)), np.ones(len(sites)), is_inside, cohorts)
             return blend_tile(fleet, own, peers, searches, reach, is_offset_only, output)
         preferences = self._preferences.select_sites(sites, peers)
-        reach = Reach(preferences.limit_factors, preferences.bandwidth_factors, is_inside)
+        reach = Reach(preferences.limit_factors, preferences.bandwidth_factors, is_inside, cohorts)
         own_types = SiteTypes._make(values[sites] for values in self._room_types)
         if fleet.stages.checks_other_types:
             # Empty rooms of all types can look alike, so only a mean can refute a site's tag.
@@ -306,17 +326,23 @@ class PeerBlender:
         has_limits = parameters.room_type_penalty > 0
         is_strict = has_limits and fleet.stages.presumes_tags
         # Without an occupied class, a site cannot check a blend against its own labels.
-        needs_own_type = ~queries.addresses[:, 1:CLASS_COUNT].any(axis=1) & is_strict
+        highest_labels = ((own.addresses[:, :CLASS_COUNT] != 0) * np.arange(CLASS_COUNT)).max(
+            axis=1
+        )
+        needs_own_type = (highest_labels == 0) & is_strict
         needs_own_type &= types.is_trusted | ~own_types.has_cohort
         limits_others = is_strict and fleet.stages.checks_other_types
+        excludes_others = is_strict and fleet.stages.excludes_other_types
         # A local scale applies only within the site's type.
         other_limits = self._compute_limits(sites, fleet) * preferences.limit_factors
         rules = TypeRules(
             own_types,
             needs_own_type,
+            highest_labels * (excludes_others and types.is_trusted),
             other_limits if limits_others else np.full(len(sites), np.inf),
             preferences,
             types.indices[peers],
+            fleet.class_masks[peers].astype(np.int64),
             limits_others and types.is_trusted,
             fleet.stages.checks_other_types,
             peer_rows,

@@ -23,6 +23,7 @@ from protoblend.aggregation.peer.search.selection import (
     list_smallest_keys,
 )
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
+from protoblend.aggregation.peer.search.small_cohorts import NO_COHORT
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
 from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
 from protoblend.aggregation.quantization import PeerRows, SiteRows
@@ -247,7 +248,7 @@ class TagBlender:
         limits = rule.compute_distance_limits(limit_scale, np.zeros(1), fleet.parameters)
         output = allocate_tile(1, self._table.dimension)
         own = own or OwnRows(np.zeros((1, CLASS_COUNT), np.int64), *np.zeros((2, 1, CLASS_COUNT)))
-        reach = Reach(np.ones(1), np.ones(1), np.ones(1, np.bool_))
+        reach = Reach(np.ones(1), np.ones(1), np.ones(1, np.bool_), np.full(1, NO_COHORT))
         return blend_tile(
             fleet, own, peers, [(keys.copy(), limits)], reach, np.array([is_offset_only]), output
         )

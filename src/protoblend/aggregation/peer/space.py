@@ -17,6 +17,7 @@ from protoblend.aggregation.peer.search.distances import SITE_MASK
 from protoblend.aggregation.peer.search.local_scales import Candidates, LocalScales, ScaleSites
 from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.signatures import Signatures
+from protoblend.aggregation.peer.search.small_cohorts import SmallCohorts
 from protoblend.aggregation.peer.search.space_statistics import estimate_space_statistics
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.peer.search.unlike_curves import is_scale_between_types
@@ -84,6 +85,12 @@ class PeerSpace:
                 stricter = self.fleet.parameters._replace(min_cold_start_peers=count)
                 self.fleet = self.fleet._replace(parameters=stricter)
             self.cohort_ranges = ranges if ranges.outside_masks.any() else None
+        # None if every cohort has enough sites for a bandwidth.
+        self.small_cohorts: SmallCohorts | None = None
+        if stages.separates_small_cohorts and parameters.room_type_penalty > 0:
+            cohorts = SmallCohorts(table, site_types)
+            self.fleet = self.fleet._replace(small_cohorts=cohorts.indices)
+            self.small_cohorts = cohorts if cohorts.indices.any() else None
         self.local_scales = LocalScales(table, signatures, scale_sites, parameters)
         # For a second search without the peers that hold only class 0. None if it cannot differ.
         self.occupied_scales: LocalScales | None = None

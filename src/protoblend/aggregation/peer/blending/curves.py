@@ -18,6 +18,9 @@ _SLOPES_PER_MISSING_CLASS = 1.5
 _MAX_STEP_RATIO = 4.0
 # If the slopes of two peers differ by more, one of them is faulty.
 _MAX_PAIR_SLOPE_RATIO = 1024.0
+# The rounding and masking errors of a peer grow with its values. They are negligible up to this
+# distance from a site, in multiples of the site's step.
+_MAX_LIMIT_STEP_RATIO = 2.0**20
 _MIN_SITES_PER_THREAD = 256
 
 
@@ -82,6 +85,17 @@ def is_distant_pair(curves: Curves, peers: Integers) -> bool:
         return False
     distance = _measure_gap(curves.addresses[peers], curves.feature_weights)
     return bool(distance > _MAX_PAIR_SLOPE_RATIO * step)
+
+
+def bound_limits(curves: Curves, reference_indices: Integers, limits: Floats) -> Floats:
+    """Return the distance `limits`, bounded by the step of each reference site that has one.
+
+    A limit can come from the distance to a sole faulty peer, which it would then admit.
+    """
+    steps = np.zeros(len(limits))
+    is_reference = reference_indices >= 0
+    steps[is_reference] = curves.steps[reference_indices[is_reference]]
+    return np.where(steps > 0, np.minimum(limits, _MAX_LIMIT_STEP_RATIO * steps), limits)
 
 
 @compile_kernel

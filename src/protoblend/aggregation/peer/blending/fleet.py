@@ -11,7 +11,12 @@ from protoblend.aggregation.native.averaging import MAX_FLOAT32
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
 from protoblend.aggregation.native.simd import allocate_aligned
 from protoblend.aggregation.peer.blending.alignment import summarize_sites
-from protoblend.aggregation.peer.blending.curves import Curves, is_faulty_pair, measure_curves
+from protoblend.aggregation.peer.blending.curves import (
+    Curves,
+    is_distant_pair,
+    is_faulty_pair,
+    measure_curves,
+)
 from protoblend.aggregation.peer.rule import PeerParameters, widen_cutoff
 from protoblend.aggregation.peer.search.space_statistics import SpaceStatistics
 from protoblend.aggregation.quantization import PeerRows
@@ -46,6 +51,8 @@ class Fleet(NamedTuple):
     # `[site]`: see `CohortRanges`. They need `checks_cohort_ranges`.
     outside_masks: Integers
     max_scales: Floats
+    # `[site]`: see `SmallCohorts`. They need `separates_small_cohorts`.
+    small_cohorts: Integers
     # `[site]`: from the uploaded tag, by which a withdrawal finds it, and not the inferred type.
     room_type_buckets: Integers
 
@@ -62,6 +69,9 @@ def describe_fleet(
     map_ranges(fill_range, site_count, BATCH_SIZE, thread_count)
     # The scale of two peers is their distance, which would admit a faulty one.
     has_scale = not table.stages.screens_holders or not is_faulty_pair(curves, statistics.sample)
+    has_scale &= not (
+        table.stages.bounds_pair_scales and is_distant_pair(curves, statistics.sample)
+    )
     name_indices, names = table.room_type_tags
     return Fleet(
         table.stages,
@@ -75,6 +85,7 @@ def describe_fleet(
         curves,
         np.zeros(site_count, np.int64),
         np.full(site_count, np.inf),
+        np.zeros(site_count, np.int64),
         np.array(list(map(compute_room_type_bucket, names)), np.int64)[name_indices],
     )
 

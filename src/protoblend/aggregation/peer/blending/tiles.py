@@ -54,6 +54,7 @@ from protoblend.aggregation.peer.search.selection import (
     list_class_masks,
     select_holders,
 )
+from protoblend.aggregation.peer.search.small_cohorts import count_bandwidth_peers
 from protoblend.aggregation.peer.search.type_limits import (
     NO_TYPE_RULES,
     TypeRules,
@@ -72,6 +73,8 @@ class Reach(NamedTuple):
     bandwidth_factors: Floats
     # Whether the site takes no row that is outside the range of its holder's cohort.
     is_inside: NDArray[np.bool_]
+    # The value of `Fleet.small_cohorts` whose sites set the bandwidth, or NO_COHORT.
+    small_cohorts: Integers
 
 
 class Tile(NamedTuple):
@@ -194,6 +197,8 @@ def _select_peers(
         limit_key = encode_key(limit, SITE_MASK)
         keys, masks = drop_far_keys(keys, limit_key, all_masks, selection)
         count = find_smallest_keys(keys, limit_key, nearest_keys)
+        cohort = reach.small_cohorts[query]
+        count = count_bandwidth_peers(nearest_keys[:count], cohort, fleet.small_cohorts)
         nearest = decode_distance(nearest_keys[0]) if count else 0.0
         bandwidth = decode_distance(nearest_keys[count - 1]) if count else 0.0
         neighborhood = define_neighborhood(

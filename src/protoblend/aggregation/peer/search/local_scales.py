@@ -29,7 +29,7 @@ from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags
 from protoblend.aggregation.peer.search.type_limits import is_type_match
-from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
+from protoblend.aggregation.peer.search.unlike_curves import mark_comparable, remove_unlike_curves
 from protoblend.aggregation.quantization import SiteRows
 from protoblend.aggregation.sites import SiteTable, sample_evenly
 
@@ -187,7 +187,7 @@ class LocalScales:
         is_checked = (
             (distances > queries.limits[indices, None])
             & (distances <= (local_limits * queries.limit_factors)[indices, None])
-            & _mark_comparable(queries.class_masks[indices], self._sites.class_masks[peers])
+            & mark_comparable(queries.class_masks[indices], self._sites.class_masks[peers])
         )
         is_unlike = self._mark_unlike(queries.rows.select_sites(indices), selected_keys, is_checked)
         keys[indices] = np.where(is_unlike, NO_PEER_KEY, selected_keys)
@@ -217,19 +217,13 @@ class LocalScales:
     def _mark_members(self, sites: Integers, keys: Integers, is_neighbor: Flags) -> Flags:
         """Mark the neighbors whose curves or tags put them in the cohort of each of `sites`."""
         masks, cohorts, neighbors = self._sites.class_masks, self.cohorts.indices, keys & SITE_MASK
-        is_comparable = _mark_comparable(masks[sites], masks[neighbors])
+        is_comparable = mark_comparable(masks[sites], masks[neighbors])
         rows = self._signatures.select_queries(sites)
         sizes = self.cohorts.sizes[neighbors] * (cohorts[sites, None] == cohorts[neighbors])
         is_checked = is_neighbor & is_comparable & (sizes < _MIN_NOISY_COHORT_SIZE)
         is_unlike = self._mark_unlike(rows, keys, is_checked)
         is_member = np.where(is_comparable, ~is_unlike, sizes >= _MIN_UNCHECKED_COHORT_SIZE)
         return np.asarray(is_neighbor & (is_member | (sizes >= _MIN_NOISY_COHORT_SIZE)))
-
-
-def _mark_comparable(class_masks: Integers, peer_masks: Integers) -> Flags:
-    """Return `[query, peer]`: whether both share the two classes that a curve needs."""
-    shared = class_masks[:, None] & peer_masks
-    return np.asarray(shared & (shared - 1) != 0)
 
 
 def _list_neighbors(

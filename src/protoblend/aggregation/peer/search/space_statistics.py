@@ -15,8 +15,10 @@ from protoblend.aggregation.peer.search.distances import (
     compare_rows,
     decode_distances,
 )
+from protoblend.aggregation.peer.search.pair_variances import bound_pair_squares
 from protoblend.aggregation.peer.search.selection import list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import Signatures
+from protoblend.aggregation.peer.search.small_cohorts import remove_keys_past_gap
 from protoblend.aggregation.quantization import (
     PeerRows,
     Precision,
@@ -68,9 +70,12 @@ def estimate_space_statistics(
         """Return the statistics, and whether its levels resolve the sample's distances."""
         quantizer = create_quantizer(centers, feature_weights, precision)
         peer_rows = quantize_peers(signatures.rows, quantizer, thread_count)
-        panels, nearest_samples, bandwidths = _scan_peers(
+        panels, nearest_samples, keys = _scan_peers(
             signatures, sample, peer_rows, parameters, keeps_panels, thread_count
         )
+        if signatures.stages.separates_small_cohorts:
+            keys = remove_keys_past_gap(signatures, sample, keys, quantizer.feature_weights)
+        bandwidths = compute_bandwidths(keys)
         pair_keys = _compare_pairs(signatures, sample, quantizer, parameters)
         fleet_scale, typical_distance = map(
             rule.compute_finite_median, (bandwidths, decode_distances(pair_keys.ravel()))
@@ -106,8 +111,8 @@ def _scan_peers(
     parameters: rule.PeerParameters,
     keeps_panels: bool,
     thread_count: int,
-) -> tuple[Panels | None, Integers, Floats]:
-    """Return the panels if `keeps_panels`, the nearest samples, and the bandwidths of `sample`."""
+) -> tuple[Panels | None, Integers, Integers]:
+    """Return the panels if `keeps_panels`, the nearest samples, and `sample`'s smallest keys."""
     peers, nearest_samples = signatures.peers, np.full(len(peer_rows.masks), -1)
 
     queries = signatures.select_queries(sample)
@@ -118,10 +123,14 @@ def _scan_peers(
 
     if not keeps_panels:
         parts = map_ranges(scan_block, len(peers), _BLOCK_SIZE, thread_count)
-        return None, nearest_samples, compute_bandwidths(np.sort(np.concatenate(parts, axis=1)))
+        return (
+            None,
+            nearest_samples,
+            np.sort(np.concatenate(parts, axis=1))[:, : rule.BANDWIDTH_RANK],
+        )
     panels = build_panels(peer_rows, peers, thread_count)
     if not len(sample):
-        return panels, nearest_samples, np.empty(0)
+        return panels, nearest_samples, np.empty((0, rule.BANDWIDTH_RANK), np.int64)
 
     def compare_part(start: int, stop: int) -> Integers:
         rows = queries.select_sites(np.arange(start, stop))
@@ -133,7 +142,7 @@ def _scan_peers(
     keys = list_smallest_keys(keys, rule.BANDWIDTH_RANK)
     if signatures.stages.screens_holders and 2 < len(peers) <= rule.BANDWIDTH_RANK + 1:
         keys = _remove_remote_peer(keys[:, : len(peers) - 1])
-    return panels, nearest_samples, compute_bandwidths(keys)
+    return panels, nearest_samples, keys
 
 
 def _remove_remote_peer(sorted_keys: Integers) -> Integers:
@@ -165,7 +174,7 @@ def _compare_sample(
     ranks = np.full(len(keys), -1)
     _rank_sites(keys, np.full(len(keys), NO_PEER_KEY), ranks)
     rows = signatures.rows.select_sites(sample)
-    return _weigh_features(rows, signatures.dimension, keys), ranks
+    return _weigh_features(signatures, rows, keys), ranks
 
 
 @compile_kernel
@@ -184,15 +193,18 @@ def _rank_sites(keys: Integers, distances: Integers, ranks: Integers) -> None:
             distances[key & SITE_MASK] = min(distances[key & SITE_MASK], key)
 
 
-def _weigh_features(sample: SiteRows, dimension: int, keys: Integers) -> Floats:
+def _weigh_features(signatures: Signatures, sample: SiteRows, keys: Integers) -> Floats:
     """Return 1 over each feature's spread between nearest neighbors in `sample`.
 
     Otherwise the features with the largest units would decide every distance.
     """
     nearest_keys = keys.min(axis=1, initial=NO_PEER_KEY)
     sites = np.flatnonzero(nearest_keys < NO_PEER_KEY)
+    others, dimension = nearest_keys[sites] & SITE_MASK, signatures.dimension
     squares = np.zeros((len(sites), dimension))
-    _pool_squares(sample.addresses, sample.weights, sites, nearest_keys[sites] & SITE_MASK, squares)
+    _pool_squares(sample.addresses, sample.weights, sites, others, squares)
+    if signatures.stages.bounds_pair_scales:
+        bound_pair_squares(sample.addresses, sites, others, squares)
     variances = np.zeros(dimension) + compute_lower_median(squares, default=0.0)
     return 1 / np.sqrt(variances + compute_lower_median(variances[variances > 0], default=1.0))
 

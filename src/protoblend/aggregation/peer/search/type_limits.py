@@ -29,6 +29,8 @@ _MIN_RANGE_EVIDENCE = 10
 _SUFFICIENT_PEER_COUNT = 16
 # The third nearest site sets the bandwidth, so a cohort of two or three would reach any other type.
 _MAX_OTHER_TYPE_RATIO = 16.0
+# A peer is well labelled up to this `Preferences.peer_penalties`: its reliabilities add up to 3.
+_MAX_PEER_PENALTY = 1.5
 
 
 class TypeRules(NamedTuple):
@@ -38,10 +40,13 @@ class TypeRules(NamedTuple):
     types: SiteTypes
     # Whether the site has no occupied class against which it could check a blend.
     needs_own_type: Flags
+    # The site's highest class, or 0 if it keeps other types although its own is sufficient.
+    highest_labels: Integers
     other_limits: Floats
     preferences: Preferences
     # `[column]`
     peer_types: Integers
+    peer_masks: Integers
     trusts_types: bool
     # The following are for `remove_unlike_types`.
     compares_curves: bool
@@ -55,8 +60,10 @@ _NO_FLAGS, _NO_INTEGERS, _NO_FLOATS = np.empty(0, np.bool_), np.empty(0, np.int6
 NO_TYPE_RULES = TypeRules(
     SiteTypes(_NO_INTEGERS, _NO_FLAGS, _NO_FLAGS),
     _NO_FLAGS,
+    _NO_INTEGERS,
     _NO_FLOATS,
     Preferences._make([_NO_FLOATS] * len(Preferences._fields)),
+    _NO_INTEGERS,
     _NO_INTEGERS,
     False,
     False,
@@ -87,6 +94,10 @@ def apply_type_rules(keys: Integers, query: int, limit: float, rules: TypeRules)
     has_others = own_type != NO_TYPE and _limit_other_types(
         keys, own_type, peer_types, min(limit, rules.other_limits[query]), rules.trusts_types
     )
+    is_labelled = rules.highest_labels[query] > 0
+    if has_others and is_labelled and _is_own_type_sufficient(keys, query, limit, rules):
+        _remove_other_types(keys, own_type, peer_types)
+        has_others = False
     deficit, needs_own_type = preferences.deficits[query], rules.needs_own_type[query]
     match_count = 0
     for column in range(len(keys) if deficit > 0 or needs_own_type else 0):
@@ -99,10 +110,7 @@ def apply_type_rules(keys: Integers, query: int, limit: float, rules: TypeRules)
     is_restricted = needs_own_type and (match_count > 0 or not rules.types.has_cohort[query])
     has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
     if is_restricted and not (has_few_peers and rules.types.has_peers[query]):
-        for column in range(len(keys)):
-            keys[column] = (
-                keys[column] if is_type_match(peer_types[column], own_type) else NO_PEER_KEY
-            )
+        _remove_other_types(keys, own_type, peer_types)
         return
     if match_count >= MIN_PEER_COUNT:
         factor = preferences.room_type_factors[query]
@@ -137,6 +145,39 @@ def _limit_other_types(
         other_count += is_other & (key <= max_key)
         keys[column] = NO_PEER_KEY if is_other & (key > max_key) else key
     return other_count > 0
+
+
+@compile_subroutine
+def _is_own_type_sufficient(keys: Integers, query: int, limit: float, rules: TypeRules) -> bool:
+    """Return whether MIN_PEER_COUNT well-labelled peers of the query's type are within `limit`.
+
+    They are not sufficient if another type is much nearer, or alone reaches the query's highest
+    class. Either suggests a wrong tag.
+    """
+    own_type, peer_types, peer_masks = (
+        rules.types.indices[query],
+        rules.peer_types,
+        rules.peer_masks,
+    )
+    min_key, other_mask = NO_PEER_KEY, 0
+    for column in range(len(keys)):
+        is_match = is_type_match(peer_types[column], own_type)
+        min_key = min(min_key, NO_PEER_KEY if is_match else keys[column])
+        other_mask |= 0 if is_match | (keys[column] >= NO_PEER_KEY) else peer_masks[column]
+    max_key = encode_key(min(limit, _MAX_OTHER_TYPE_RATIO * decode_distance(min_key)), SITE_MASK)
+    count, own_mask, penalties = 0, 0, rules.preferences.peer_penalties
+    for column in range(len(keys)):
+        is_near = (peer_types[column] == own_type) & (keys[column] <= max_key)
+        count += is_near & (penalties[column] <= _MAX_PEER_PENALTY)
+        own_mask |= peer_masks[column] if is_near else 0
+    label = rules.highest_labels[query]
+    return count >= MIN_PEER_COUNT and (own_mask >> label != 0 or other_mask >> label == 0)
+
+
+@compile_subroutine
+def _remove_other_types(keys: Integers, own_type: int, peer_types: Integers) -> None:
+    for column in range(len(keys)):
+        keys[column] = keys[column] if is_type_match(peer_types[column], own_type) else NO_PEER_KEY
 
 
 @compile_subroutine

@@ -37,12 +37,21 @@ _MAX_DIFFERENCE_RATIO = 1.5
 _MAX_ORDER_ERROR = 1e-9
 
 
-def is_scale_between_types(peer_types: Integers) -> bool:
-    """Return whether the bandwidths of most peers must be distances to other room types."""
+def is_scale_between_types(peer_types: Integers, max_size: int = BANDWIDTH_RANK) -> bool:
+    """Return whether the bandwidths of most peers must be distances to other room types.
+
+    They are those in types of up to `max_size` sites.
+    """
     if len(peer_types) > _MAX_PEER_COUNT:
         return False
     sizes = np.unique(peer_types[peer_types != NO_TYPE], return_counts=True)[1]
-    return bool(2 * sizes[sizes <= BANDWIDTH_RANK].sum() > len(peer_types))
+    return bool(2 * sizes[sizes <= max_size].sum() > len(peer_types))
+
+
+def mark_comparable(class_masks: Integers, peer_masks: Integers) -> Flags:
+    """Return `[query, peer]`: whether both share the two classes that a curve needs."""
+    shared = class_masks[:, None] & peer_masks
+    return np.asarray(shared & (shared - 1) != 0)
 
 
 @compile_kernel
