@@ -25,7 +25,7 @@ GOLDEN_DIGESTS = {
     3: "245ff65c8b8f3e2d48804e9ebb28ad75a47720ae4a322615f83fdcc281078c20",
     4: "6ed7d2a4bec0e64df4bece04e2a6e19c2346e30f541bedd38f4f895eb42c3dac",
     5: "180bda221329f98fbab21ca92b3ce30609b75d52539e7edfafc8d54443540bc0",
-    6: "02cc38f4a046b36320e6620769db745f77541a33b42f8ed98b69cfa2d7ef9b51",
+    6: "e71f3e62eca398eef3e4964f63cee95bc949ff415dcc8941b43d81f3ec53855e",
 }
 _COHORT_COUNT = 5
 
@@ -141,7 +141,7 @@ def _build_small_cohort_uploads() -> dict[str, Upload]:
     for space, hardware_count, site_count, separation, error, wrong_classes in (
         ("singletons", 4, 1, 4, 0, []),
         ("near-pairs", 3, 2, 1, 0, []),
-        ("far-pairs", 3, 2, 16, 0, []),
+        ("untagged-pairs", 3, 2, 16, 0, []),
         ("mixed-types", 1, 5, 0, 0, []),
         ("wrong-row", 1, 2, 16, 2**22, [5]),
         ("wrong-feature", 1, 2, 16, 2**26, classes),
@@ -153,6 +153,7 @@ def _build_small_cohort_uploads() -> dict[str, Upload]:
             rows = offset + np.outer(classes, slope) + draw_values(f"{space}-{index}", len(classes))
             rows[wrong_classes, 0] += error * (index == 0)
             tags = {ROOM_TYPE_TAG: room_type, HARDWARE_TAG: str(hardware)}
+            tags = {} if space == "untagged-pairs" else tags
             uploads[f"{space}-{index}"] = create_upload(space, classes, [30] * 6, rows, tags)
     return uploads
 

@@ -118,7 +118,7 @@ def test_digest_of_version_5_depends_on_step(monkeypatch, owner, name, replaceme
 @pytest.mark.parametrize(
     ("owner", "name", "replacement"),
     [
-        (small_cohorts, "_MIN_GAP_RATIO", 1e30),
+        (small_cohorts, "MIN_GAP_RATIO", 1e30),
         (small_cohorts, "is_scale_between_types", lambda *arguments, max_size: False),
         (small_cohorts.SmallCohorts, "find_indices", lambda _, table, sites, *rest: sites * 0 - 1),
         (pair_variances, "_MAX_SQUARE_RATIO", 1e30),

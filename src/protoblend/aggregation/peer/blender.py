@@ -285,6 +285,7 @@ class PeerBlender:
         )
         compares_curves = self._space.compares_curves and parameters.room_type_penalty > 0
         small_cohorts = self._space.small_cohorts
+        peer_masks = fleet.class_masks[peers].astype(np.int64)
 
         def compare_part(part: Integers) -> tuple[Integers, Floats]:
             keys, limits = self._compare_sites(part, candidates, scales, fleet)
@@ -295,7 +296,7 @@ class PeerBlender:
             if small_cohorts and small_cohorts.are_singletons:
                 part_types = self._get_types(part)
                 is_other = small_cohorts.mark_other_cohorts(self._table, part, part_types, peers)
-                is_other &= mark_comparable(self._table.class_masks[part], fleet.class_masks[peers])
+                is_other &= mark_comparable(self._table.class_masks[part], peer_masks)
                 rows = self._rows.select_sites(part)
                 remove_unlike_curves(keys, is_other, rows, peer_rows, weights)
             return keys, limits
@@ -325,10 +326,8 @@ class PeerBlender:
             own_types.has_cohort[~self._has_mean[sites]] = False
         has_limits = parameters.room_type_penalty > 0
         is_strict = has_limits and fleet.stages.presumes_tags
+        highest_labels = ((self._table.addresses[sites] != 0) * np.arange(CLASS_COUNT)).max(axis=1)
         # Without an occupied class, a site cannot check a blend against its own labels.
-        highest_labels = ((own.addresses[:, :CLASS_COUNT] != 0) * np.arange(CLASS_COUNT)).max(
-            axis=1
-        )
         needs_own_type = (highest_labels == 0) & is_strict
         needs_own_type &= types.is_trusted | ~own_types.has_cohort
         limits_others = is_strict and fleet.stages.checks_other_types
@@ -342,7 +341,7 @@ class PeerBlender:
             other_limits if limits_others else np.full(len(sites), np.inf),
             preferences,
             types.indices[peers],
-            fleet.class_masks[peers].astype(np.int64),
+            peer_masks,
             limits_others and types.is_trusted,
             fleet.stages.checks_other_types,
             peer_rows,

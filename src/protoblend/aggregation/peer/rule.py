@@ -36,6 +36,8 @@ _SUFFICIENT_EVIDENCE = 12.0
 # peer's reliabilities fall short of this sum.
 _FEW_LABELS_PENALTY = 3.0
 _SUFFICIENT_PEER_EVIDENCE = 6.0
+# A peer with at most this penalty is well labelled: its reliabilities add up to 3 or more.
+MAX_WELL_LABELLED_PENALTY = 1.5
 # For a site without labels, the bandwidth and the distance limit grow by these multiples.
 _BANDWIDTH_GROWTH = 1.5
 _LIMIT_GROWTH = 3.0

@@ -85,12 +85,14 @@ class PeerSpace:
                 stricter = self.fleet.parameters._replace(min_cold_start_peers=count)
                 self.fleet = self.fleet._replace(parameters=stricter)
             self.cohort_ranges = ranges if ranges.outside_masks.any() else None
-        # None if every cohort has enough sites for a bandwidth.
+        # None if it cannot change a blend.
         self.small_cohorts: SmallCohorts | None = None
         if stages.separates_small_cohorts and parameters.room_type_penalty > 0:
-            cohorts = SmallCohorts(table, site_types)
+            cohorts = SmallCohorts(table, site_types, self.peer_penalties)
             self.fleet = self.fleet._replace(small_cohorts=cohorts.indices)
-            self.small_cohorts = cohorts if cohorts.indices.any() else None
+            self.small_cohorts = (
+                cohorts if cohorts.indices.any() or cohorts.are_singletons else None
+            )
         self.local_scales = LocalScales(table, signatures, scale_sites, parameters)
         # For a second search without the peers that hold only class 0. None if it cannot differ.
         self.occupied_scales: LocalScales | None = None

@@ -33,4 +33,5 @@ def bound_pair_squares(
 
 def _measure_ranges(addresses: Integers, dimension: int) -> Floats:
     """Return each feature's squared range over one site's rows."""
-    return np.square(np.ptp(read_rows(addresses[addresses != 0], dimension), axis=0))
+    ranges: Floats = np.ptp(read_rows(addresses[addresses != 0], dimension), axis=0)
+    return ranges * ranges

@@ -9,7 +9,11 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_inline
-from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, OCCUPIED_MASK
+from protoblend.aggregation.peer.rule import (
+    BANDWIDTH_RANK,
+    MAX_WELL_LABELLED_PENALTY,
+    OCCUPIED_MASK,
+)
 from protoblend.aggregation.peer.search.cohorts import Cohorts
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.signatures import Signatures
@@ -23,18 +27,22 @@ from protoblend.aggregation.sites import MEAN_ROW, ROW_BITS, SiteTable
 
 NO_COHORT = -1
 # The least ratio of two consecutive distances between which a cohort can end.
-_MIN_GAP_RATIO = 16.0
+MIN_GAP_RATIO = 16.0
 
 
 class SmallCohorts:
     """The cohorts in which up to BANDWIDTH_RANK sites of `table` hold an occupied class."""
 
-    def __init__(self, table: SiteTable, types: Integers) -> None:
+    def __init__(self, table: SiteTable, types: Integers, peer_penalties: Floats) -> None:
         self._cohorts = Cohorts(table, types, np.flatnonzero(table.class_masks & OCCUPIED_MASK))
-        self._sizes = np.zeros(self._cohorts.array_size, np.int64)
-        self._sizes[self._cohorts.indices] = self._cohorts.sizes
-        # `[reference site]`: 0 unless the site is one of those holders.
-        self.indices: Integers = self._cohorts.indices * (self._cohorts.sizes <= BANDWIDTH_RANK)
+        # A site with few labels cannot replace the classes that other cohorts would supply.
+        is_counted = peer_penalties <= MAX_WELL_LABELLED_PENALTY
+        is_counted &= self._cohorts.sizes <= BANDWIDTH_RANK
+        # `[reference site]`: 0 unless the site is a well-labelled holder in a small cohort.
+        self.indices: Integers = self._cohorts.indices * is_counted
+        self._sizes = np.bincount(
+            self.indices[self.indices > 0], minlength=self._cohorts.array_size
+        )
         # Whether most holders are alone in their cohorts, so that no distance is within one.
         self.are_singletons = is_scale_between_types(
             self._cohorts.indices[self._cohorts.indices > 0], max_size=1
@@ -47,8 +55,8 @@ class SmallCohorts:
         cohorts = self._cohorts.find_indices(table, sites, types)
         is_member = (reference_indices >= 0) & (self.indices[reference_indices] > 0)
         peer_counts = self._sizes[cohorts] - is_member
-        # A site without an occupied class cannot check the curve of a sole peer.
-        min_counts = np.where(table.addresses[sites, 1:].any(axis=1), 1, 2)
+        # A site with fewer than two classes has no curve against which to check a sole peer.
+        min_counts = np.where(np.count_nonzero(table.addresses[sites], axis=1) >= 2, 1, 2)
         is_small = (peer_counts >= min_counts) & (peer_counts < BANDWIDTH_RANK)
         return np.where(is_small, cohorts, NO_COHORT)
 
@@ -84,9 +92,7 @@ def remove_keys_past_gap(
     """
     distances, masks = decode_distances(sorted_keys), signatures.rows.masks & ~ROW_BITS[MEAN_ROW]
     is_gap = np.zeros(sorted_keys.shape, np.bool_)
-    is_gap[:, 1:] = (distances[:, 1:] > _MIN_GAP_RATIO * distances[:, :-1]) & (
-        distances[:, :-1] > 0
-    )
+    is_gap[:, 1:] = (distances[:, 1:] > MIN_GAP_RATIO * distances[:, :-1]) & (distances[:, :-1] > 0)
     is_gap &= mark_comparable(masks[sites], masks[sorted_keys & SITE_MASK])
     keys, queries = sorted_keys.copy(), signatures.select_queries(sites)
     remove_unlike_curves(keys, is_gap, queries, signatures.rows, feature_weights)

@@ -18,7 +18,7 @@ from protoblend.aggregation.peer.search.distances import (
 from protoblend.aggregation.peer.search.pair_variances import bound_pair_squares
 from protoblend.aggregation.peer.search.selection import list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import Signatures
-from protoblend.aggregation.peer.search.small_cohorts import remove_keys_past_gap
+from protoblend.aggregation.peer.search.small_cohorts import MIN_GAP_RATIO, remove_keys_past_gap
 from protoblend.aggregation.quantization import (
     PeerRows,
     Precision,
@@ -73,9 +73,14 @@ def estimate_space_statistics(
         panels, nearest_samples, keys = _scan_peers(
             signatures, sample, peer_rows, parameters, keeps_panels, thread_count
         )
+        bandwidths = compute_bandwidths(keys)
         if signatures.stages.separates_small_cohorts:
             keys = remove_keys_past_gap(signatures, sample, keys, quantizer.feature_weights)
-        bandwidths = compute_bandwidths(keys)
+            inner_bandwidths = compute_bandwidths(keys)
+            # Gaps at a minority of the sites would only shift the median within the cohorts.
+            inner_scale = rule.compute_finite_median(inner_bandwidths)
+            if MIN_GAP_RATIO * inner_scale < rule.compute_finite_median(bandwidths):
+                bandwidths = inner_bandwidths
         pair_keys = _compare_pairs(signatures, sample, quantizer, parameters)
         fleet_scale, typical_distance = map(
             rule.compute_finite_median, (bandwidths, decode_distances(pair_keys.ravel()))
@@ -123,11 +128,8 @@ def _scan_peers(
 
     if not keeps_panels:
         parts = map_ranges(scan_block, len(peers), _BLOCK_SIZE, thread_count)
-        return (
-            None,
-            nearest_samples,
-            np.sort(np.concatenate(parts, axis=1))[:, : rule.BANDWIDTH_RANK],
-        )
+        keys = np.sort(np.concatenate(parts, axis=1))
+        return None, nearest_samples, keys[:, : rule.BANDWIDTH_RANK]
     panels = build_panels(peer_rows, peers, thread_count)
     if not len(sample):
         return panels, nearest_samples, np.empty((0, rule.BANDWIDTH_RANK), np.int64)

@@ -9,7 +9,7 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
-from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, Preferences
+from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, MAX_WELL_LABELLED_PENALTY, Preferences
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
@@ -29,8 +29,6 @@ _MIN_RANGE_EVIDENCE = 10
 _SUFFICIENT_PEER_COUNT = 16
 # The third nearest site sets the bandwidth, so a cohort of two or three would reach any other type.
 _MAX_OTHER_TYPE_RATIO = 16.0
-# A peer is well labelled up to this `Preferences.peer_penalties`: its reliabilities add up to 3.
-_MAX_PEER_PENALTY = 1.5
 
 
 class TypeRules(NamedTuple):
@@ -154,12 +152,8 @@ def _is_own_type_sufficient(keys: Integers, query: int, limit: float, rules: Typ
     They are not sufficient if another type is much nearer, or alone reaches the query's highest
     class. Either suggests a wrong tag.
     """
-    own_type, peer_types, peer_masks = (
-        rules.types.indices[query],
-        rules.peer_types,
-        rules.peer_masks,
-    )
-    min_key, other_mask = NO_PEER_KEY, 0
+    peer_types, peer_masks = rules.peer_types, rules.peer_masks
+    own_type, min_key, other_mask = rules.types.indices[query], NO_PEER_KEY, 0
     for column in range(len(keys)):
         is_match = is_type_match(peer_types[column], own_type)
         min_key = min(min_key, NO_PEER_KEY if is_match else keys[column])
@@ -168,7 +162,7 @@ def _is_own_type_sufficient(keys: Integers, query: int, limit: float, rules: Typ
     count, own_mask, penalties = 0, 0, rules.preferences.peer_penalties
     for column in range(len(keys)):
         is_near = (peer_types[column] == own_type) & (keys[column] <= max_key)
-        count += is_near & (penalties[column] <= _MAX_PEER_PENALTY)
+        count += is_near & (penalties[column] <= MAX_WELL_LABELLED_PENALTY)
         own_mask |= peer_masks[column] if is_near else 0
     label = rules.highest_labels[query]
     return count >= MIN_PEER_COUNT and (own_mask >> label != 0 or other_mask >> label == 0)
