@@ -25,7 +25,7 @@ GOLDEN_DIGESTS = {
     3: "245ff65c8b8f3e2d48804e9ebb28ad75a47720ae4a322615f83fdcc281078c20",
     4: "6ed7d2a4bec0e64df4bece04e2a6e19c2346e30f541bedd38f4f895eb42c3dac",
     5: "180bda221329f98fbab21ca92b3ce30609b75d52539e7edfafc8d54443540bc0",
-    6: "e71f3e62eca398eef3e4964f63cee95bc949ff415dcc8941b43d81f3ec53855e",
+    6: "d241505fb868adaee35257d991c91026753e0c10b3dc094f2f842dc24bc99aad",
 }
 _COHORT_COUNT = 5
 
@@ -132,8 +132,8 @@ def _build_small_cohort_uploads() -> dict[str, Upload]:
     """Return the cases that algorithm version 6 treats differently."""
 
     def draw_values(name: str, row_count: int) -> Integers:
-        stream = hashlib.shake_128(name.encode()).digest(9 * row_count)
-        return np.frombuffer(stream, np.int8).reshape(-1, 9).astype(np.int64)
+        stream = hashlib.shake_128(name.encode()).digest(37 * row_count)
+        return np.frombuffer(stream, np.int8).reshape(-1, 37).astype(np.int64)
 
     uploads, classes = {}, [*range(6)]
     # The space, its numbers of kinds of hardware and of sites in a cohort, the scale of the
