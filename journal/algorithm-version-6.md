@@ -29,8 +29,8 @@ fleet of 100 sites. Two causes showed. A cohort's sites with one or two classes 
 other hardware. And gaps at a minority of the sites had moved the median bandwidth. So only well-labelled sites end a
 bandwidth, and gaps count only if they lower the fleet scale 16 times. The three fleets of that kind then changed by +0.006 ± 0.008.
 
-Wrong guess: that the peers on other hardware caused errors in counts. In the project's generators they do no measurable harm
-and no good. The site model distrusts a curve that does not fit its labels. Version 6 keeps the promise, and gains no accuracy.
+Wrong guess: that the peers on other hardware caused errors in counts. In the project's generators they do no measurable harm,
+and help single sites. The site model distrusts a curve that does not fit its labels. Version 6 keeps the promise, and gains no accuracy.
 
 ## Two peers
 
@@ -74,6 +74,10 @@ The generators' kinds of hardware overlap, and most cohorts of a small `deployme
 
 On Wi-CaL's `links`, with one to three labelled links in each room and 0, 10 or 30 labels, 192 sites changed by +0.004 on average. The worst group, two
 links and no labels, changed by +0.033 ± 0.027. With three links and 30 labels, the weight from the other room fell from 28% to 0.
+
+These counts come from the site model of 0.4.0. With the later rule of trust, one fleet was compared: `multipath` `correlated`, 40 sites, seed 401.
+Sharing gained 0.046 with version 5 and 0.025 with version 6. One classroom with the classes 0 and 19 accounts for that. It now has only the one peer
+of its own hardware, which is five times nearer than the others, and lacks their low counts.
 
 Blends fill fewer classes in small fleets: 12.2 instead of 14.0 in `standard` with 50 sites, and 5.2 instead of 8.6 in `six_sites`.
 
