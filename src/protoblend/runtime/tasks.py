@@ -139,6 +139,8 @@ async def release_gradually(items: list[_Item]) -> None:
 
 
 def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """aiofastnet reports a peer that disconnects during a TLS handshake as an error."""
-    if context["message"] != "SSL handshake failed":
+    """aiofastnet and uvloop report a peer that disconnects during a TLS handshake as an error."""
+    message, error = context["message"], str(context.get("exception"))
+    is_late_write = message == "Fatal error on SSL protocol" and "the handler is closed" in error
+    if message != "SSL handshake failed" and not is_late_write:
         loop.default_exception_handler(context)

@@ -1,9 +1,10 @@
 import asyncio
 import functools
+from unittest.mock import Mock
 
 import pytest
 
-from protoblend.runtime.tasks import run_periodically
+from protoblend.runtime.tasks import log_loop_error, run_periodically
 
 
 async def test_a_disabled_step_runs_without_waiting_another_interval():
@@ -40,3 +41,18 @@ async def test_a_step_of_any_type_is_retried_after_any_error(caplog, wrap_step, 
     assert not task.done()
     assert f"will be retried: {error}" in caplog.text
     task.cancel()
+
+
+@pytest.mark.parametrize(
+    ("error", "is_logged"),
+    [
+        (
+            RuntimeError("unable to perform operation on <TCPTransport>; the handler is closed"),
+            False,
+        ),
+        (RuntimeError("raised by data_received"), True),
+    ],
+)
+def test_a_tls_write_to_a_closed_transport_is_not_logged(error, is_logged):
+    log_loop_error(loop := Mock(), {"message": "Fatal error on SSL protocol", "exception": error})
+    assert loop.default_exception_handler.called is is_logged
