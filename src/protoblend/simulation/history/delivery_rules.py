@@ -35,7 +35,7 @@ def check_versions(
         if exchange.is_success
     )
     highest_versions = [0, *itertools.accumulate((version for _, version in received), max)]
-    site_rounds = [0, *site.effective_digests]
+    site_rounds, retention_rounds = [0, *site.effective_digests], settings.upload_retention_rounds
     for exchange in exchanges:
         open_round = max(timeline.get_open_round(exchange.started_at), 1)
         expected = site_rounds[bisect.bisect_left(site_rounds, open_round) - 1]
@@ -57,7 +57,11 @@ def check_versions(
         elif exchange.status in (204, 404) and expected > exchange.round:
             findings.append((Rule.STALE_BLEND, f"the site took part in closed round {expected}"))
         elif exchange.code == ErrorCode.BLEND_EXPIRED and not (
-            expected and may_have_expired(expected, settings.upload_retention_rounds, timeline)
+            expected
+            and may_have_expired(expected, retention_rounds, timeline)
+            and not timeline.is_unclosed_after(
+                expected + retention_rounds - 1, exchange.finished_at
+            )
         ):
             findings.append((Rule.FALSE_NEGATIVE, f"round {expected} is within retention"))
         for rule, detail in findings:

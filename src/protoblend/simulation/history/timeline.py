@@ -18,8 +18,13 @@ class Timeline:
         # A node computes `seconds_until_close` after the request starts, so the start plus that
         # value is a lower bound on the scheduled close, whatever the driver's wall clock says.
         self._close_bounds: dict[int, dict[str, float]] = defaultdict(dict)
+        # By round, the start of the last request that found it open.
+        self._last_open_times: dict[int, float] = {}
         for exchange in exchanges:
             open_round = _infer_open_round(exchange)
+            if exchange.kind == "round" and exchange.is_success:
+                previous_time = self._last_open_times.get(open_round, -math.inf)
+                self._last_open_times[open_round] = max(previous_time, exchange.started_at)
             if exchange.finished_at < first_evidence.get(open_round, math.inf):
                 first_evidence[open_round] = exchange.finished_at
             if exchange.seconds_until_close > 0:
@@ -38,6 +43,11 @@ class Timeline:
     def get_open_round(self, time: float) -> int:
         """Return the highest round that answers received before `time` show to have opened."""
         return self._rounds[bisect.bisect_left(self._times, time) - 1]
+
+    def is_unclosed_after(self, round_number: int, time: float) -> bool:
+        """Return whether a request after `time` found `round_number` or an earlier round open."""
+        items = self._last_open_times.items()
+        return any(number <= round_number and started_at > time for number, started_at in items)
 
     def get_close_time(self, round_number: int) -> float:
         """Return the scheduled close, or the first evidence of an earlier one; else infinity."""

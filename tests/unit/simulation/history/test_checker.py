@@ -326,6 +326,20 @@ def test_defect_breaks_its_rule(builder, tmp_path, defect):
     assert expected_rule in report.violation_counts
 
 
+@pytest.mark.parametrize(("open_round", "is_early"), [(3, True), (4, False)])
+def test_an_expiry_is_judged_at_the_time_of_its_answer(builder, tmp_path, open_round, is_early):
+    """Round 2 has expired by the end of the history in both cases."""
+    settings = RoundSettings(upload_retention_rounds=2)
+    builder.header = msgspec.structs.replace(builder.header, settings=settings)
+    builder.add("blend", 390, 410, code="blend_expired")
+    builder.add("round", 392, 200, answer_round=open_round)
+    builder.add("round", 600, 200, answer_round=6)
+
+    report = check_histories([builder.write(tmp_path)])
+
+    assert (Rule.FALSE_NEGATIVE in report.violation_counts) is is_early
+
+
 PERMITTED_BEHAVIORS = {
     "concurrent duplicates are both created": lambda h: h.repeat("upload", 1, 110.5),
     "resend after the close gets its receipt": lambda h: h.repeat("upload", 1, 250, status=200),
