@@ -80,17 +80,22 @@ async def assert_deltas_are_accepted(cluster, urls):
 
 
 @pytest.mark.parametrize(
-    ("release", "stop", "worker_order"),
-    create_matrix(
-        ["0.3.1", "0.4.0"],
-        ["stop", "kill"],
-        ["first", "last"],
-        quick=["0.3.1-stop-last", "0.3.1-kill-first", "0.4.0-kill-last"],
-    ),
+    ("stop", "worker_order"),
+    create_matrix(["stop", "kill"], ["first", "last"], quick=["stop-last", "kill-first"]),
 )
-async def test_an_upgrade_loses_nothing_and_fails_no_round(
-    tmp_path, seed, release, stop, worker_order
-):
+async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop, worker_order):
+    await verify_upgrade(tmp_path, seed, "0.3.1", stop, worker_order)
+
+
+@pytest.mark.parametrize(
+    ("stop", "worker_order"),
+    create_matrix(["stop", "kill"], ["first", "last"], quick=["kill-last"]),
+)
+async def test_an_upgrade_from_0_4_0_loses_nothing(tmp_path, seed, stop, worker_order):
+    await verify_upgrade(tmp_path, seed, "0.4.0", stop, worker_order)
+
+
+async def verify_upgrade(tmp_path, seed, release, stop, worker_order):
     directory, environment = tmp_path / "cluster", create_released_environment(release)
     histories = [directory / "history", tmp_path / "released-history"]
     nodes = plan_cluster([None] * 3, [None]).nodes

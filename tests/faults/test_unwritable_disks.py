@@ -103,8 +103,12 @@ async def compact_log_past_node3(cluster):
         )
 
 
-@pytest.mark.parametrize("is_compacted", [False, True])
-@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("is_restarted", "is_compacted"),
+    [(False, False), (True, False), (False, True), (True, True)],
+    # The seed follows from the id.
+    ids=["False", "True", "False-compacted", "True-compacted"],
+)
 async def test_close_and_revocation_hold_on_a_node_that_missed_them_before_a_stall(
     create_cluster, is_restarted, is_compacted
 ):
