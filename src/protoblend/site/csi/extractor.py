@@ -44,14 +44,21 @@ class CsiRow(NamedTuple):
     features: NDArray[np.float64] | None
     # From 0.7 on, the last 96 s suggest a person who keeps still. None until they have passed.
     still_score: float | None = None
-    # Whether `features` is None although packets arrived, because no single source sent enough.
-    has_mixed_sources: bool = False
 
     @property
     def status(self) -> str:
-        if self.features is not None:
-            return "ok"
-        return MIXED_SOURCES_STATUS if self.has_mixed_sources else FEW_PACKETS_STATUS
+        return FEW_PACKETS_STATUS if self.features is None else "ok"
+
+
+class _MixedSourcesRow(CsiRow):
+    """Has no `features` although packets arrived, because no single source sent enough.
+
+    It is a subclass so that every row unpacks into three fields.
+    """
+
+    @property
+    def status(self) -> str:
+        return MIXED_SOURCES_STATUS
 
 
 class _Step(NamedTuple):
@@ -235,5 +242,6 @@ class CsiExtractor:
         if not self._step_count % WINDOW_STEP_COUNT:
             self._still_score = busiest.compute_still_score()
         if not streams:
-            return CsiRow(self._step_time, None, has_mixed_sources=busiest.has_mixed_sources)
+            row_class = _MixedSourcesRow if busiest.has_mixed_sources else CsiRow
+            return row_class(self._step_time, None)
         return CsiRow(self._step_time, combine_streams(np.array(streams)), self._still_score)

@@ -9,6 +9,7 @@ import pytest
 from protoblend import CsiExtractor, read_packets
 from protoblend.simulation.csi import writers
 from protoblend.simulation.csi.room import Period, Room
+from protoblend.site.csi.dating import extract_dated_rows
 from protoblend.site.csi.inspection import inspect_packets
 from protoblend.site.csi.packets import Packet
 from protoblend.site.csi.sources import _find_components
@@ -102,6 +103,20 @@ def test_damaged_packets_are_not_motion(share, run_length):
     assert measure_motion(packets).max() < MAX_EMPTY_MOTION
 
 
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="mostly_damaged_csi_shows_motion")
+def test_a_majority_of_damaged_packets_is_not_motion():
+    generator = np.random.default_rng(1)
+    packets = [
+        x._replace(amplitudes=generator.permuted(x.amplitudes, axis=1)) if draw < 0.7 else x
+        for x, draw in zip(generate_packets(), DRAWS, strict=False)
+    ]
+    rows = list(CsiExtractor().extract_rows(packets))
+    assert len(rows) == 6
+    motion = [row.features[MOTION_INDEX] for row in rows if row.status == "ok"]
+    with check_promise():
+        assert max(motion, default=0) < MAX_EMPTY_MOTION
+
+
 @pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="similar_csi_sources_stay_mixed")
 def test_sources_that_differ_by_about_the_noise_are_not_motion():
     generator = np.random.default_rng(0)
@@ -135,6 +150,14 @@ def test_sources_with_too_few_packets_each_give_a_status():
     )
     problem = inspect_packets(read_packets(io.BytesIO(log), "intel5300")).find_problem()
     assert "alternate between channels" in problem
+
+
+@pytest.mark.parametrize(("source_count", "status"), [(1, "ok"), (7, "mixed_sources")])
+def test_dated_row_has_three_fields_and_keeps_its_status(source_count, status):
+    row = next(extract_dated_rows(iter(mix_sources(INDICES // 50 % source_count)), 1.8e9))
+    time, features, still_score = row
+    assert (time, features is None, still_score) == (1.8e9 + 8, source_count > 1, None)
+    assert row.status == status
 
 
 @pytest.mark.parametrize("seed", range(20))
