@@ -47,8 +47,24 @@ With each 24th feature, the other faults have no `ok` row either, and healthy si
 
 On one core of a busy machine, in three alternating runs, a call with one row takes a median of 0.63 to 0.68 ms, against 0.50 to 0.61 ms. A row of a long stream takes 38, 49 and 162 µs with 3, 64 and 512 features, against 37, 46 and 126 µs.
 
+## Healthy sensors that repeat
+
+All sensors above add fresh noise to every feature of every row. A review with other sensors found [healthy ones that lost `ok`](bugs/bug-healthy-sensor-is-taken-for-frozen.md).
+Cells are the `ok` rows in percent. All rooms are simulated, and the changes were chosen on these rows.
+
+| Sensor | 0.4.0 | First design | Now | Change |
+|---|---|---|---|---|
+| Raw CSI, empty room, 4 rooms with 4 numbers of labels | 98 to 100 | 1 to 99 | 98 to 100 | At count 0 only equal values repeat, and the samples' quartiles fit. A value at a bound of the samples is no repeat |
+| A third of the features refreshed every 20 rows | 97 to 99 | 38 to 40 | 95 to 99 | Up to half of the features need a run of 60 rows |
+| 16 ambient columns among 48 | 74 | 9 | 74 | Frozen features need a tenth of the curve's variance |
+| 3 integers, quiet empty room | 99 to 100 | 48 to 88 | 91 to 93 | At count 0, three quarters of coarse features need a run of 60 rows |
+
+For the integers, the longer run alone gave 58 to 91. Not testing their single features at all gave 96, but would pass a partly frozen sensor.
+
 ## Still open
 
+- One or two integers that rest for over 60 rows in an empty room look frozen: 23% to 84% of such rows are `ok`, against 45% to 95%. Ambient columns that leave their labelled range count as drift.
+- Where features are near 0 in an empty room, a dead sensor is an `ok` empty room. A frozen sensor that adds 3% of the usual noise stays `ok` too.
 - **A move to a similar room passes.** Some links of the small room are nearer to each other than to their own rows of another day, so no limit separates them. With another seed, 0.65% of that room's moved rows were wrongly `ok`.
   With a few features, more rooms are similar.
 - A loop of over 128 rows passes. The benchmarks themselves replay 199 recorded rows.

@@ -5,7 +5,9 @@ import copy
 import numpy as np
 import pytest
 
-from protoblend import SiteModel, create_encoder
+from protoblend import CsiExtractor, SiteModel, create_encoder
+from protoblend.simulation.csi import room as csi_room
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import create_blend
 from tests.unit.site.model.test_whole_days import Room
 from tests.unit.site.model.test_wrong_counts import train_model
@@ -66,6 +68,19 @@ def test_faulty_sensor_loses_ok_although_the_site_adapts_to_it(feature_count):
         assert compute_ok_share(copy.copy(model).count_rows(fault(rows, room))) == 0, name
 
 
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="long_loop_keeps_ok")
+def test_sensor_that_loops_over_129_rows_loses_ok():
+    room = LinearRoom(16)
+    model, rows = room.train_model(), room.draw_rows(room.draw_counts())
+    short_loop, long_loop = (
+        copy.copy(model).count_rows(np.tile(rows[:row_count], (3, 1))).status[-row_count:]
+        for row_count in (128, 129)
+    )
+    assert "ok" not in short_loop
+    with check_promise():
+        assert "ok" not in long_loop
+
+
 @pytest.mark.parametrize("generator", ["motion", "latent", "multipath"])
 def test_device_in_another_room_loses_ok_before_the_next_adaptation(generator):
     room, counts = Room(generator, 0), np.arange(11).repeat(32)
@@ -109,6 +124,72 @@ def test_coarse_sensor_may_repeat_rows_as_its_samples_do():
     assert "stuck" not in untimed_model.count_rows(quantize_rows(room.draw_rows(counts))).status
     frozen_rows = quantize_rows(room.draw_rows([8])).repeat(200, axis=0)
     assert compute_ok_share(model.count_rows(frozen_rows)) == 0
+
+
+def test_empty_room_of_raw_csi_is_neither_frozen_nor_a_misfit():
+    def extract_features(day, periods):
+        extractor = CsiExtractor()
+        channels = csi_room.Room(1, day, 25).generate_channels(periods, (1, 56), 20)
+        return np.array([row.features for x in channels for row in extractor.add_amplitudes(*x)])
+
+    counts = np.tile([4, 0, 2, 6, 1, 3, 5], 2)
+    samples = extract_features(0, [csi_room.Period(30, count) for count in counts])
+    # A row has the label of its window's center, so some empty samples show motion.
+    labels, rows = (
+        counts.repeat(15)[2:][: len(samples)],
+        extract_features(1, [csi_room.Period(300)]),
+    )
+    for step in (1, 4, 7):
+        model = SiteModel(create_encoder(samples.shape[1]), capacity=6)
+        model.add_samples(samples[::step], labels[::step])
+        assert compute_ok_share(model.count_rows(rows)) > 0.95, step
+
+
+@pytest.mark.parametrize("feature_count", [3, 12])
+def test_slowly_refreshed_features_are_frozen_only_after_a_long_run(feature_count):
+    room = LinearRoom(feature_count)
+    model, rows = room.train_model(), room.draw_rows(room.draw_counts())
+    is_slow = np.arange(feature_count) < feature_count // 3
+    slow_rows = np.where(is_slow, rows[::32].repeat(32, axis=0), rows)
+    assert compute_ok_share(copy.copy(model).count_rows(slow_rows)) > 0.9
+    assert compute_ok_share(model.count_rows(np.where(is_slow, rows[0], rows))) == 0
+
+
+def test_constant_feature_that_is_unrelated_to_the_count_is_no_fault():
+    room = LinearRoom(3)
+    room.step[0] = 0
+    model, rows = room.train_model(), room.draw_rows(room.draw_counts())
+    rows[:, 0] = room.base[0]
+    assert compute_ok_share(model.count_rows(rows)) > 0.9
+
+
+def test_integer_sensor_may_rest_at_one_level_in_an_empty_room():
+    room = LinearRoom(3)
+    model, rows = room.train_model(np.rint), np.rint(room.base)[None].repeat(400, axis=0)
+    assert compute_ok_share(copy.copy(model).count_rows(rows)) == 0
+    rows[np.cumsum(room.rng.integers(10, 25, 40)).clip(max=399), 0] += 1
+    assert compute_ok_share(model.count_rows(rows)) > 0.9
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="dead_motion_sensor_is_empty_room"
+)
+def test_dead_sensor_loses_ok_if_its_features_are_near_0_in_an_empty_room():
+    room = LinearRoom(8)
+    room.base, room.step = np.full(8, 0.1), np.abs(room.step)
+    model = room.train_model(np.abs)
+    ok_share = compute_ok_share(model.count_rows(np.abs(room.rng.normal(0, 0.02, (300, 8)))))
+    with check_promise():
+        assert ok_share == 0
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="noisy_frozen_sensor_is_ok")
+def test_frozen_sensor_loses_ok_although_it_adds_some_noise():
+    room = LinearRoom(8)
+    rows = room.rng.normal(room.draw_rows([6]), 0.05, (300, 8))
+    ok_share = compute_ok_share(room.train_model().count_rows(rows))
+    with check_promise():
+        assert ok_share == 0
 
 
 @pytest.mark.parametrize("name", ["looping", "partly frozen", "moved"])

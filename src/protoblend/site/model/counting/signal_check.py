@@ -40,12 +40,22 @@ _MAX_RELATIVE_GAIN, _MAX_GAIN_DB, _MAX_AXIS_DRIFT = 0.3, 3.0, 4.0
 _MIN_PROJECTED_FEATURE_COUNT = 8
 _RIDGE = 0.05
 
-# A value repeats if it changes by less than this share of its noise.
+# A value repeats if it changes by at most this share of its noise. An empty room can be quieter
+# than that, so the values of a row of count 0 repeat only if they are equal.
 _REPEAT_TOLERANCE = 0.01
 # A run of repeats is a fault from this length on, if the samples give it at most this probability.
 _MIN_RUN_LENGTH, _MAX_RUN_PROBABILITY = 8, 1e-7
 # A sensor is frozen with this share of the features whose runs can be faults by the second length.
 _FROZEN_FEATURE_SHARE, _MAX_TESTED_RUN_LENGTH = 0.25, 64
+# Those features must have this share of the curve's variance, which a temperature column lacks.
+_MIN_FROZEN_VARIANCE_SHARE = 0.1
+# A shorter run is no fault in up to half of the features, which may be refreshed less often than
+# the others. Nor is it one in a coarse feature of an empty room, which rests at one level.
+_MIN_SLOW_RUN_LENGTH = 60
+# A feature is coarse if its resolution is at least this share of its noise.
+_MIN_COARSE_RESOLUTION = 0.25
+# Replaces `_FROZEN_FEATURE_SHARE` for the coarse features of an empty room.
+_COARSE_FROZEN_FEATURE_SHARE = 0.75
 # The longest loop that is detected, in rows.
 _MAX_LOOP_LENGTH = 128
 # A batch's arrays fit in the CPU's cache, and the inverses of `_DECAYS` are far from overflow.
@@ -97,9 +107,17 @@ class SignalCheck(NamedTuple):
     row_margin: float
     max_empty_misfit: float
     max_quiet_change: float
+    # `[2, feature]`: the lowest and the highest residual of count 0 that is no misfit at all.
+    empty_residual_range: Floats
+    # `[2, feature]`: the samples' lowest and highest value, at which a feature may saturate.
+    value_range: Floats
+    # Each feature's share of the variance of `means`.
+    variance_shares: Floats
     # `[group, feature]` and `[group]`: the run lengths that are faults. Group 0 is the empty room.
     feature_run_limits: Floats
     loop_run_limits: Floats
+    # `[group]`: see `_FROZEN_FEATURE_SHARE`.
+    min_frozen_shares: Floats
     hash_weights: Integers
 
     def find_faults(
@@ -123,9 +141,14 @@ class SignalCheck(NamedTuple):
             np.concatenate([history.last_row[None], rows], dtype=float)
         )
         changes, residuals = np.abs(values[1:] - values[:-1]), values[1:]
-        is_repeating, repeat_state = self._find_repeats(rows, changes, counts, history)
+        is_repeat = changes <= _REPEAT_TOLERANCE * (counts > 0)[:, None]
+        if is_repeat.any():
+            is_repeat &= (values[1:] != self.value_range[:, None]).all(axis=0)
+        is_repeating, repeat_state = self._find_repeats(rows, is_repeat, counts, history)
 
         residuals -= self.means.take(counts, axis=0, mode="clip")
+        if not counts.all():
+            residuals[counts == 0] -= residuals[counts == 0].clip(*self.empty_residual_range)
         residuals -= _limit_values(residuals @ self.direction_weights, 1) @ self.directions
         _limit_values(residuals, _MAX_FEATURE_RESIDUAL)
         averages = (residuals * _ROW_WEIGHTS[: len(rows)]).cumsum(axis=0)
@@ -146,7 +169,7 @@ class SignalCheck(NamedTuple):
         return SignalFaults(is_repeating | ~is_fit, is_invalid), history
 
     def _find_repeats(
-        self, rows: Rows, changes: Floats, counts: Integers, history: SignalHistory
+        self, rows: Rows, is_repeat: Booleans, counts: Integers, history: SignalHistory
     ) -> tuple[Booleans, tuple[Integers, Integers, Integers]]:
         """Mark the rows of a frozen or looping sensor. Also return the next hashes and runs."""
         groups = np.minimum(counts, 1)
@@ -154,15 +177,23 @@ class SignalCheck(NamedTuple):
         hashes = np.concatenate([history.row_hashes, bits @ self.hash_weights])
         is_equal = hashes[_LOOP_INDICES[: len(rows)]] == hashes[_MAX_LOOP_LENGTH:, None]
         loop_runs = _count_runs(is_equal, history.loop_run_lengths)
-        feature_runs = _count_runs(changes < _REPEAT_TOLERANCE, history.feature_run_lengths)
+        feature_runs = _count_runs(is_repeat, history.feature_run_lengths)
         is_repeating = loop_runs.max(axis=1) >= self.loop_run_limits[groups]
         if feature_runs.max() >= _MIN_RUN_LENGTH:
-            tested_counts = (self.feature_run_limits <= _MAX_TESTED_RUN_LENGTH).sum(axis=1)
-            frozen_counts = (feature_runs >= self.feature_run_limits[groups]).sum(axis=1)
-            min_counts = np.where(tested_counts, _FROZEN_FEATURE_SHARE * tested_counts, np.inf)
-            is_repeating |= frozen_counts >= min_counts[groups]
+            is_repeating |= self._find_frozen_rows(feature_runs, groups)
         last_runs = feature_runs[-1].copy(), loop_runs[-1].copy()
         return is_repeating, (hashes[-_MAX_LOOP_LENGTH:], *last_runs)
+
+    def _find_frozen_rows(self, run_lengths: Integers, groups: Integers) -> Booleans:
+        limits = self.feature_run_limits[groups]
+        is_tested = limits <= _MAX_TESTED_RUN_LENGTH
+        is_frozen, tested_counts = is_tested & (run_lengths >= limits), is_tested.sum(axis=1)
+        is_minority = 2 * is_frozen.sum(axis=1) <= tested_counts
+        is_frozen[is_minority] &= run_lengths[is_minority] >= _MIN_SLOW_RUN_LENGTH
+        return np.asarray(
+            (is_frozen.sum(axis=1) >= self.min_frozen_shares[groups] * tested_counts)
+            & (is_frozen @ self.variance_shares >= _MIN_FROZEN_VARIANCE_SHARE)
+        )
 
 
 def fit_signal_check(
@@ -184,8 +215,14 @@ def fit_signal_check(
         # Each count has one sample, so assume a change of one deviation.
         occupied = np.ones((1, len(noise_scales)))
     groups = empty if len(empty) else occupied, occupied
-    resolutions = compute_resolutions(scaler.scale_means(samples.subsample().get_rows()))
-    chances = np.minimum(resolutions, 1)
+    values = scaler.scale_means(samples.subsample().get_rows())
+    chances, variances = np.minimum(compute_resolutions(values), 1), means[:-1].var(axis=0)
+    feature_limits = [_compute_run_limits(x <= _REPEAT_TOLERANCE, chances) for x in groups]
+    loop_limits = [_compute_run_limits(x.max(axis=1) == 0, chances.prod()) for x in groups]
+    is_coarse = chances >= _MIN_COARSE_RESOLUTION
+    feature_limits[0] = np.maximum(feature_limits[0], _MIN_SLOW_RUN_LENGTH * is_coarse)
+    loop_limits[0] = np.maximum(loop_limits[0], _MIN_SLOW_RUN_LENGTH * is_coarse.all())
+    empty_share = np.where(is_coarse, _COARSE_FROZEN_FEATURE_SHARE, _FROZEN_FEATURE_SHARE).mean()
     max_empty_misfit = _QUIET_ALLOWANCE * max_misfit
     max_quiet_change = _QUIET_CHANGE_SHARE * np.median(occupied.mean(axis=1))
     if 0 not in samples.labels:
@@ -202,8 +239,12 @@ def fit_signal_check(
         allowance * _ROW_MISFIT_MARGIN,
         min(max_empty_misfit, _MAX_VALID_MISFIT),
         max_quiet_change,
-        np.array([_compute_run_limits(group < _REPEAT_TOLERANCE, chances) for group in groups]),
-        np.array([_compute_run_limits(group.max(axis=1) == 0, chances.prod()) for group in groups]),
+        _compute_empty_residual_range(samples, scaler, means[0]),
+        np.array([values.min(axis=0), values.max(axis=0)]),
+        variances / (variances.sum() + 1e-30),
+        np.array(feature_limits),
+        np.array(loop_limits),
+        np.array([empty_share, _FROZEN_FEATURE_SHARE]),
         np.random.default_rng(0).integers(1 << 62, size=len(noise_scales)) | 1,
     )
 
@@ -215,6 +256,20 @@ def _compute_changes(samples: SampleSet, scaler: FeatureScaler) -> Floats:
     indices = indices[select_spaced_indices(len(indices), _MAX_PAIR_COUNT)]
     first, second = (scaler.scale_means(samples.select(indices + i).get_rows()) for i in (0, 1))
     return np.abs(second - first)
+
+
+def _compute_empty_residual_range(
+    samples: SampleSet, scaler: FeatureScaler, mean: Floats
+) -> Floats:
+    """Return the range from the empty room's `mean` to the quartiles of its samples.
+
+    The first rows of an empty period can still show motion, which moves `mean` far from the others.
+    """
+    if 0 not in samples.labels:
+        return np.zeros((2, len(mean)))
+    values = scaler.scale_means(samples.select(samples.labels == 0).subsample().get_rows())
+    low, high = np.quantile(values - mean, [0.25, 0.75], axis=0)
+    return np.array([np.minimum(low, 0), np.maximum(high, 0)])
 
 
 def _list_accepted_changes(samples: SampleSet, scaler: FeatureScaler, means: Floats) -> Floats:
