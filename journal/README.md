@@ -11,6 +11,9 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [label-statements](label-statements.md) | The site stores what a label states | |
+| [signal-check](signal-check.md) | When rows no longer fit the labelled room | |
+| [held-measurements](held-measurements.md) | Rows that repeat one measurement | |
 | [label-requests](label-requests.md) | Which periods a site asks about | |
 | [drift](drift.md) | Drift between days | |
 | [model-ablation](model-ablation.md) | Which rules of the site model pay | |
@@ -23,7 +26,7 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 | [blend-trust](blend-trust.md) | How far a site trusts its blend | |
 | [ok-status](ok-status.md) | When a count is `ok` | |
 | [self-scoring](self-scoring.md) | How a site measures its error and gain | |
-| [sample-keys](sample-keys.md) | What identifies a sample, the table of imported labels, and the expiry of rows | |
+| [sample-keys](sample-keys.md) | What identifies a sample, the table of imported labels, and the expiry of rows | In part, by [label-statements](label-statements.md) |
 | [block-log](block-log.md) | A sample keeps its block across corrections and resets | |
 | [sample-noise](sample-noise.md) | Noise on published samples: its protection and its cost | By [upload-masking](upload-masking.md) |
 | [wrong-counts](wrong-counts.md) | Counts that were confidently wrong | In part, by [ok-status](ok-status.md) |
@@ -43,6 +46,7 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [algorithm-version-6](algorithm-version-6.md) | Small cohorts, and a wrong feature of two peers | |
 | [algorithm-version-5](algorithm-version-5.md) | Checking a row against its whole cohort | |
 | [column-orders](column-orders.md) | Sites without feature names, and renamed features | |
 | [algorithm-version-4](algorithm-version-4.md) | Room types, distant cohorts and faulty sites | In part, by [algorithm-version-5](algorithm-version-5.md) |
@@ -85,6 +89,8 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [node-tls](node-tls.md) | TLS between nodes without temporary files | |
+| [costs-of-0.4.1-fixes](costs-of-0.4.1-fixes.md) | What the fixes of 0.4.1 cost | |
 | [time-table](time-table.md) | Where the time goes at full size, and hard traffic | |
 | [delivery-path](delivery-path.md) | Polls, watches and the open round in the front ends | |
 | [job-start](job-start.md) | What a node can do before the close, and workers' load on etcd | |
@@ -122,6 +128,7 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [csi-sources](csi-sources.md) | Comparing only like packets | |
 | [csi-parsers](csi-parsers.md) | Raw CSI: cut packets without checksums, and sensor clocks | |
 | [csi-features](csi-features.md) | One feature set for all hardware | |
 | [csi-still-people](csi-still-people.md) | People who keep still | |
@@ -139,6 +146,9 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [change-identifiers](change-identifiers.md) | How long a change's identifier is kept | |
+| [restore-state-rules](restore-state-rules.md) | A rule for each field of the state in a restore | |
+| [backup-request-size](backup-request-size.md) | The size of a backup's requests | |
 | [join-tokens](join-tokens.md) | Who creates a joining site's token | |
 | [site-settings](site-settings.md) | Central settings and health | |
 | [key-epochs](key-epochs.md) | Certificates' start times as a counter in the log | |
