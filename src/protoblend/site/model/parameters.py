@@ -84,7 +84,7 @@ class Parameters(NamedTuple):
     half_weight_support: float = 1.0
     # The constant terms of the log odds of a move's weight, up to the highest label and above it.
     inner_log_odds: float = 0.41
-    fuller_log_odds: float = -5.95
+    fuller_log_odds: float = -4.13
     # A count that the site has not labelled gets the full weight as the row's misfit without the
     # blend grows from the first to the second of these multiples of that with it. A curve from few
     # labels fits badly by chance, so both rise by the third at a label deficit of 1.

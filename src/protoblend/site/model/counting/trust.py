@@ -22,7 +22,9 @@ _MAX_LOG_MISFIT_RATIO, _MAX_MEAN_MOVE = 0.3, 1.5
 # The mean move of a site without unlabelled rows, in counts.
 _PRIOR_MEAN_MOVE = 0.43
 # In counts: a move above the labels is shortened by this, times the complement of its weight.
-_FULLER_THRESHOLD = 1.3
+_FULLER_THRESHOLD = 0.4
+# A row that matches a higher class of the blend counts as this many beyond the site's curve.
+_MATCHED_ROW_WEIGHT = 5.0
 # This many rows without a move are added to the occupied ones, so that a few decide little.
 _PRIOR_ROW_COUNT = 5
 
@@ -52,7 +54,7 @@ class BlendTrust(NamedTuple):
         sizes = np.log(np.abs(inner_medians - local.medians) + 0.3)
         inner_weights = _compute_logistic(self.inner_log_odds + 1.4 * sizes - 0.74 * levels)
         # The signal saturates, so the site's own curve rules out a fuller room only at low counts.
-        fuller_weights = _compute_logistic(self.fuller_log_odds + 2.65 * levels)
+        fuller_weights = _compute_logistic(self.fuller_log_odds + 3.1 * levels)
         fuller_moves = fuller_weights * (end - edge) - (1 - fuller_weights) * _FULLER_THRESHOLD
         medians = local.medians + inner_weights * (edge - start) + np.maximum(fuller_moves, 0)
         # A row that lies at a class of the blend, and far from the site's own curve, is that class.
@@ -95,12 +97,18 @@ def estimate_trust(
         is_above = shared.medians > max_label + 0.5
         # Where the true curve bends, such rows lie beside the site's curve instead of beyond it.
         is_matched = _compute_matches(local, shared, data.label_deficit, parameters) == 1
-        is_beyond = (unadapted.unadapted_counts > max_label) | is_matched & is_above
-        own_share = unadapted.compute_occupied_share(is_beyond)
+        own_share = unadapted.compute_occupied_share(
+            np.where(
+                is_matched & is_above, _MATCHED_ROW_WEIGHT, unadapted.unadapted_counts > max_label
+            )
+        )
         shared_share = shared.compute_occupied_share(is_above)
-        fuller_evidence = 6.0 * own_share + 3.9 * shared_share
+        fuller_evidence = 5.2 * own_share + 3.45 * shared_share
+    # The more counts a site has labelled, the likelier its highest label is the room's limit.
+    class_count = len(np.unique(data.labels))
+    fuller_evidence -= 2.33 * np.log(class_count)
     # `blend_fit` says less if the samples are correlated, or too few to show their noise.
-    repeat_count = len(data.labels) - len(np.unique(data.labels))
+    repeat_count = len(data.labels) - class_count
     inner_evidence = 2.7 * mean_move - 1.9 * autocorrelation - 1.94 / (1 + repeat_count)
     weights = independence * peer_support / (peer_support + parameters.half_weight_support)
     return BlendTrust(
@@ -108,7 +116,7 @@ def estimate_trust(
         np.isin(np.arange(CLASS_COUNT), data.labels),
         max_label,
         float(parameters.inner_log_odds + log_odds + inner_evidence),
-        float(parameters.fuller_log_odds + 0.67 * log_odds + fuller_evidence),
+        float(parameters.fuller_log_odds + 0.86 * log_odds + fuller_evidence),
         data.label_deficit,
         parameters,
     )
