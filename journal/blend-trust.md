@@ -188,7 +188,7 @@ label](bugs/bug-highest-label-counts-as-fuller-room.md), and [gave like peers to
 
 **Data.** I saved both curves' rows for about 8,300 recorded and 6,300 generated sites. The recorded ones vary the days (pooled, the same, the next, two later), the features, the labels, the day's counts, the peers' room and
 `capacity`. The generated ones include whole days, sites without unlabelled rows, blends of another room type, and a fourth generator with white noise. Coefficients were fitted by L-BFGS on the label days 0 and 1, and on even seeds of
-`motion` and `latent`, for the gain with a penalty on each group's harm above 4.5% (9% with 3 labels). The table has the rest. I saw it while choosing terms, so the clean test is [Accuracy](../docs/accuracy.md#harm-and-the-status-ok).
+`motion` and `latent`, for the gain with a penalty on each group's harm above 4.5% (9% with 3 labels). The table has the rest. I saw it while choosing terms. [Accuracy](../docs/accuracy.md#harm-and-the-status-ok) has other labels and schedules.
 The recorded rooms are the same in both parts.
 
 Cells are the harmed share in percent, and the mean gain. `top` stays at its highest label of 1 or 2, and `full` is far fuller than those labels.
@@ -216,10 +216,14 @@ Wrong guesses:
 - That two paths, one for a fitting blend and one for a large disagreement, would beat one sum of log odds. They were worse by 0.5.
 
 Three terms were added after existing tests failed, and were not fitted. A copy of the site's own prototypes predicts its samples perfectly, so the weight also needs the blend's error to contain the samples' noise. A match needs
-support. Matched rows count as beyond the curve, as in the second rule.
+support. A matched row counts as five beyond the curve, as in the second rule.
 
 The rule then still harmed one of the 40 sites of `test_sharing_harms_few_sites_with_correlated_rows`. I added the samples' autocorrelation, and fitted it and two other coefficients with a limit of 3% for generated groups and with the even seeds
 of `multipath`. That lowered the harm of `motion` from 8% to 5%, and its gain from 0.21 to 0.18. The test passes, but two other seeds of it have one and two harmed sites, where the second rule has none.
+
+The tables of Accuracy then showed that peers in the larger room raised the mean error by 0.05 to 0.09 from 10 labels on, through a few days of strong drift that lost up to 5. So I added 1,660 such recorded days, and fitted the weight above
+the labels again, on two thirds of the recorded sites from all days. A term for the number of labelled counts lowered that loss from 0.042 to 0.006 on the other third, where the second rule has 0.004. The gain of `full` fell from
+1.10 to 0.97, against 0.98. A cap on the weight, and the share at the highest label, did less. Those tables are therefore no clean test of this term.
 
 **The cost.** Generated sites are harmed more often: 11% of a `motion` fleet of 600 to 800 sites, against 5%. A fit with a blend needs two more calibrations.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Every row at the highest label added to the share that gave the counts above it their weight.
 
-**Fix.** Only rows that the unadapted curve puts beyond the label count, beside those that the blend puts there ([the third rule](../blend-trust.md#the-third-rule)). The error is now 0.24, with 14% harmed and 3% by over 0.5. The gain in a room that is really full fell from 29% to 25% in that test.
+**Fix.** Only rows that the unadapted curve puts beyond the label count, beside those that the blend puts there ([the third rule](../blend-trust.md#the-third-rule)). The error is now 0.24, with 13% harmed and 4% by over 0.5. The gain in a room that is really full fell from 29% to 19% in that test.
 
 **Still open.** On some days, one person moves the signal as far as several did on the labelled day. The best of about 50 signals told the two cases apart with an area under the ROC curve of 0.86, and seven together with 0.90.
 
