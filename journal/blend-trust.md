@@ -224,6 +224,8 @@ of `multipath`. That lowered the harm of `motion` from 8% to 5%, and its gain fr
 The tables of Accuracy then showed that peers in the larger room raised the mean error by 0.05 to 0.09 from 10 labels on, through a few days of strong drift that lost up to 5. So I added 1,660 such recorded days, and fitted the weight above
 the labels again, on two thirds of the recorded sites from all days. A term for the number of labelled counts lowered that loss from 0.042 to 0.006 on the other third, where the second rule has 0.004. The gain of `full` fell from
 1.10 to 0.97, against 0.98. A cap on the weight, and the share at the highest label, did less. Those tables are therefore no clean test of this term.
+It cost the generated sites some gain, which the same test of correlated rows noticed. So positive evidence from the samples now counts more above the labels. That raises the held-out gain from 0.061 to 0.064 on `latent` and from
+0.125 to 0.130 with white noise, and concerns 0.1% of the added recorded days. Existing tests decided this coefficient: twice as much gained slightly more, but overcounted the fully labelled rooms of one.
 
 **The cost.** Generated sites are harmed more often: 11% of a `motion` fleet of 600 to 800 sites, against 5%. A fit with a blend needs two more calibrations.
 

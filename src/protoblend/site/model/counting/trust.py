@@ -106,7 +106,8 @@ def estimate_trust(
         fuller_evidence = 5.2 * own_share + 3.45 * shared_share
     # The more counts a site has labelled, the likelier its highest label is the room's limit.
     class_count = len(np.unique(data.labels))
-    fuller_evidence -= 2.33 * np.log(class_count)
+    # That matters only if the blend may overcount, which one that predicts the samples does not.
+    fuller_evidence += max(log_odds, 0) - 2.33 * np.log(class_count)
     # `blend_fit` says less if the samples are correlated, or too few to show their noise.
     repeat_count = len(data.labels) - class_count
     inner_evidence = 2.7 * mean_move - 1.9 * autocorrelation - 1.94 / (1 + repeat_count)
