@@ -229,6 +229,24 @@ It cost the generated sites some gain, which the same test of correlated rows no
 
 **The cost.** Generated sites are harmed more often: 11% of a `motion` fleet of 600 to 800 sites, against 5%. A fit with a blend needs two more calibrations.
 
+## Result of the third rule
+
+From the tables of Accuracy, against those of 0.4.0. The mask and the curve below the labels changed too. The tables ran under a driver that skips the sites' own scoring and caches equal fits. The recorded ones lack the last term above.
+
+| Figure | Aim | Measured | Met |
+|---|---|---|---|
+| Harmed site-days, 3 labels | 15% | 3.3% and 12.5% | Yes |
+| Harmed site-days, from 10 labels on | 8% | 9.2% with 10 labels and the other room, and at most 6.7% elsewhere | No |
+| Harmed generated sites | 8% | 10% in `motion` with `correlated`, and at most 7% in the other 47 | No |
+| The gain of 0.4.0, same room, summed over the labellings | 90% | 0.46 against 0.51, but 0.19 against 0.30 without `low` | Barely |
+| The same with the other room | 90% | -0.01 against 0.24 | No |
+| The gain without labels | All | 2.52 and 1.67, against 2.53 and 1.66 | Yes |
+| The gain of 0.3.1, `standard`, summed over the generators | 70% | 0.18 against 0.24 | Yes |
+| The same for `few_samples` | 70% | 0.24 against 0.63. A site alone is better by 0.27 | No |
+| The rise of a mean error | 0.03 | 0.04 to 0.11 in five lines: both of 3 labels, and the other room with 10, 30 and `low` | No |
+
+So on whole recorded days the rule is no better than the second. It is better on the other arrangements of the recordings, and on generated fleets.
+
 ## Still open
 
 - `benchmarks.accuracy.regression` failed on `latent` with the second rule. Most of that gap exists without a blend: 0.512 against 0.490 for `standard`. Of eight constants, only the session effects
