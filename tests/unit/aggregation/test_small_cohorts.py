@@ -56,6 +56,11 @@ def test_sole_site_of_a_cohort_gets_no_unlike_curve(labelled_count):
     assert compute_blends(create_fleet(labelled_count) | sole_site)["sole-0"].classes == ()
 
 
+def test_sole_site_of_a_cohort_still_gets_the_classes_that_it_lacks():
+    uploads = create_fleet(1) | create_sites("sole", [0], CLASSES[:3], BUS_TAGS)
+    assert compute_blends(uploads)["sole-0"].classes == CLASSES
+
+
 def test_sole_sites_of_cohorts_with_similar_curves_learn_from_each_other():
     uploads = {}
     for index in range(6):

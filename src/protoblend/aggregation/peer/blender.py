@@ -297,6 +297,8 @@ class PeerBlender:
                 part_types = self._get_types(part)
                 is_other = small_cohorts.mark_other_cohorts(self._table, part, part_types, peers)
                 is_other &= mark_comparable(self._table.class_masks[part], peer_masks)
+                # A peer that holds a class that the site lacks can still fill that class.
+                is_other &= peer_masks & ~self._table.class_masks[part, None] == 0
                 rows = self._rows.select_sites(part)
                 remove_unlike_curves(keys, is_other, rows, peer_rows, weights)
             return keys, limits
