@@ -15,6 +15,7 @@ from protoblend.site.model.fit.labelled import BlendFit, SiteData
 from protoblend.site.model.fit.sample_statistics import SampleSet
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.state_fit import fit_state
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import ALL_CLASSES, ToySite, create_blend
 from tests.unit.site.model.test_whole_days import Room
 from tests.unit.site.model.test_wrong_counts import compute_mae, train_model
@@ -70,6 +71,23 @@ def test_counts_above_the_labels_need_evidence_from_the_rows():
 
 def test_rows_at_the_highest_label_are_no_evidence_of_a_fuller_room():
     assert move_median(5.0, 10.0, rows=(5.0, 5.0)) == 5
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="high_peer_labels_raise_counts: a blend whose labels are too high looks like a fuller room",
+)
+def test_peers_that_double_their_labels_do_not_raise_the_error():
+    room, counts = Room("motion", 0), np.arange(7).repeat(60)
+    means = np.array([room.draw_rows([count] * 200).mean(axis=0) for count in range(11)])
+    labels, rows = np.array([0, 2, 4]), room.draw_rows(counts)
+    model = train_model(room.draw_rows(labels, 0.0), labels)
+    model.add_unlabelled_rows(rows)
+    own_error = compute_mae(model.predict(rows), counts)
+    model.apply_blend(create_blend(room.encoder, means.repeat(2, axis=0), range(0, 21, 2)))
+    with check_promise():
+        assert compute_mae(model.predict(rows), counts) < own_error + 0.1
 
 
 def test_better_fit_does_not_overrule_a_labelled_count():
