@@ -76,7 +76,7 @@ def test_rows_at_the_highest_label_are_no_evidence_of_a_fuller_room():
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="high_peer_labels_raise_counts: a blend whose labels are too high looks like a fuller room",
+    reason="high_peer_labels_raise_counts: such a blend looks like a fuller room",
 )
 def test_peers_that_double_their_labels_do_not_raise_the_error():
     room, counts = Room("motion", 0), np.arange(7).repeat(60)
