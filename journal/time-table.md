@@ -8,6 +8,8 @@
    for the driver than one machine has.
 3. A million sites do not fit one machine. On six nodes of 8 cores, is the p99 within 20 s while one is paused, and does every site hold its blend
    within 60 s of a restart after a power loss?
+4. For 0.4.1: with all the requests that real sites send, where do an ordinary close, a pause and a restart of 400,000 sites spend
+   their time, before and after each large change? One idle machine of 32 cores answers that, and the development machine is busy.
 
 ## How the limit is counted
 
