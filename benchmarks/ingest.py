@@ -19,7 +19,7 @@ import time
 import numpy as np
 import uvloop
 from node_usage import NodeUsage, add_cluster_arguments, open_cluster
-from upload_driver import run_driver
+from upload_driver import run_driver, verify_manifests
 
 from protoblend.admin.client.api import AdminClient
 
@@ -57,19 +57,6 @@ async def run_drivers(admin, usage, arguments, sites, rate):
             round_number = (await admin.close_round(round_number)).round
         await asyncio.to_thread(usage.take_sample)
     return [pipe.recv() for pipe in pipes], start_time, close_times
-
-
-async def verify_manifests(admin, results):
-    await admin.close_round()
-    receipts = {key: digest for part in results for key, digest in part.receipts.items()}
-    listed = {}
-    for round_number in {key[0] for key in receipts}:
-        manifest = await admin.get_manifest(round_number)
-        rows = zip(manifest.site_ids, manifest.sequences, manifest.get_all_digests(), strict=True)
-        listed |= {(round_number, site, sequence): digest.hex() for site, sequence, digest in rows}
-    has_wrong_receipt = any(part.failure_counts["WRONG RECEIPT"] for part in results)
-    if has_wrong_receipt or not receipts.items() <= listed.items():
-        raise SystemExit("a receipt differs from its upload or from its round's manifest")
 
 
 async def measure_phase(admin, usage, arguments, sites, rate):

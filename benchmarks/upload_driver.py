@@ -128,6 +128,8 @@ class Connection(asyncio.Protocol):
 class ConnectionPool:
     """The connections to one node. A request takes the first that is idle or newly opened."""
 
+    connection_type = Connection
+
     def __init__(self, url, context):
         self.opened_count = 0
         self._url, self._context = urlsplit(url), context
@@ -156,7 +158,7 @@ class ConnectionPool:
     async def open_connection(self):
         _, connection = await aiofastnet.create_connection(
             asyncio.get_running_loop(),
-            lambda: Connection(self),
+            lambda: self.connection_type(self),
             *(self._url.hostname, self._url.port),
             ssl=self._context,
         )
@@ -275,6 +277,19 @@ class Driver:
 
     def _send_request(self, request, on_response):
         next(self._pools).send_request(request, on_response)
+
+
+async def verify_manifests(admin, results):
+    await admin.close_round()
+    receipts = {key: digest for part in results for key, digest in part.receipts.items()}
+    listed = {}
+    for round_number in {key[0] for key in receipts}:
+        manifest = await admin.get_manifest(round_number)
+        rows = zip(manifest.site_ids, manifest.sequences, manifest.get_all_digests(), strict=True)
+        listed |= {(round_number, site, sequence): digest.hex() for site, sequence, digest in rows}
+    has_wrong_receipt = any(part.failure_counts["WRONG RECEIPT"] for part in results)
+    if has_wrong_receipt or not receipts.items() <= listed.items():
+        raise SystemExit("a receipt differs from its upload or from its round's manifest")
 
 
 def run_driver(pipe, connection_count, rate, seconds, *driver_arguments):
