@@ -5,6 +5,7 @@ For an unchanged upload, the same quorum confirms that it holds the earlier payl
 
 import asyncio
 import collections
+import math
 import time
 from collections.abc import Callable
 
@@ -17,9 +18,11 @@ from protoblend.control.state.commands import (
     NewReceipt,
     UnchangedReceipt,
 )
+from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.receipts import UploadOutcome
 from protoblend.ingest.storage.client import StorageClient
 from protoblend.ingest.storage.messages import WriteResult, WriteUploads
+from protoblend.ingest.write_window import WriteWindow
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.voters import Membership
@@ -38,6 +41,8 @@ _MAX_PACED_UPLOAD_COUNT = 48
 # A large fleet sends more than that in one interval without any burst, so its limit is higher.
 _SITES_PER_PACED_UPLOAD = 1600
 _TIMER_RESOLUTION_SECONDS = 0.001
+# What the read-back of an unchanged upload takes of the `WriteWindow`.
+_REFERENCE_SIZE_BYTES = 8 << 10
 
 
 class PendingUpload(msgspec.Struct):
@@ -50,8 +55,12 @@ class PendingUpload(msgspec.Struct):
     reference: PayloadReference | None
     # Fails if the outcome is unknown. Its upload is dropped if the client disconnects.
     call: SiteCall
-    # Gets the state machine's decision.
-    on_outcome: Callable[[UploadOutcome], None]
+    # Gets the state machine's decision, or None if the key got a receipt before the write.
+    on_outcome: Callable[[UploadOutcome | None], None]
+
+    @property
+    def size_bytes(self) -> int:
+        return self.payload.size_bytes if self.payload else _REFERENCE_SIZE_BYTES
 
 
 def compute_spacing_seconds(other_node_count: int, in_flight_count: int) -> float:
@@ -82,8 +91,9 @@ class UploadBatcher:
         self._replicator = replicator
         self._count_other_nodes = count_other_nodes
         self._queue: collections.deque[PendingUpload] = collections.deque()
+        self._window = WriteWindow()
         self._in_flight_count = 0
-        self._start_time = float("-inf")
+        self._start_time = -math.inf
         self._max_paced_count = _MAX_PACED_UPLOAD_COUNT
         self._timer: asyncio.Handle | None = None
 
@@ -101,15 +111,18 @@ class UploadBatcher:
 
     def _start_batches(self) -> None:
         self._timer = None
-        while self._queue and self._in_flight_count < _MAX_BATCHES_IN_FLIGHT:
+        if self._queue and self._window.has_room and self._in_flight_count < _MAX_BATCHES_IN_FLIGHT:
             delay_seconds = self._get_next_start_time() - time.monotonic()
             if delay_seconds > 0:
                 self._schedule_batches(max(delay_seconds, _TIMER_RESOLUTION_SECONDS))
                 return
             if batch := self._take_batch():
                 self._in_flight_count += 1
-                self._start_time = time.monotonic()
+                # What did not fit has waited already.
+                self._start_time = -math.inf if self._queue else time.monotonic()
                 spawn_task(self._run_batch(batch))
+            if self._queue:
+                self._schedule_batches(0)
         # Uploads of disconnected clients must not pile up behind a stalled commit.
         while self._queue and not self._queue[0].call.is_pending:
             self._queue.popleft()
@@ -123,13 +136,18 @@ class UploadBatcher:
         return self._start_time + spacing_seconds
 
     def _take_batch(self) -> list[PendingUpload]:
-        """Take uploads of one round whose clients still wait."""
+        """Take uploads of one round whose clients still wait, and that no copy has overtaken."""
         batch: list[PendingUpload] = []
-        while self._queue and len(batch) < _MAX_BATCH_UPLOAD_COUNT:
+        state, free_bytes = self._follower.current_state, self._window.max_batch_size_bytes
+        while self._queue and len(batch) < _MAX_BATCH_UPLOAD_COUNT and free_bytes > 0:
             if batch and self._queue[0].round != batch[0].round:
                 break
-            if (upload := self._queue.popleft()).call.is_pending:
+            upload = self._queue.popleft()
+            if state is not None and _has_receipt(state, upload):
+                upload.call.run_step(upload.on_outcome, None)
+            elif upload.call.is_pending:
                 batch.append(upload)
+                free_bytes -= upload.size_bytes
         return batch
 
     async def _run_batch(self, batch: list[PendingUpload]) -> None:
@@ -156,7 +174,7 @@ class UploadBatcher:
         while round_number == self._follower.state.round:
             self._follower.require_quorum()
             membership = self._follower.state.membership
-            result = await self._write_uploads(batch, membership)
+            result = await self._write_in_window(batch, membership)
             unconfirmed, stored, refused = result.unconfirmed, [], []
             for upload in batch:
                 if isinstance(upload.receipt, NewReceipt):
@@ -177,6 +195,20 @@ class UploadBatcher:
             if isinstance(outcomes := await self._follower.submit(command), list):
                 return [*zip(stored, outcomes, strict=True), *refused]
         return [(upload, UploadOutcome.ROUND_CLOSED) for upload in batch]
+
+    async def _write_in_window(
+        self, batch: list[PendingUpload], membership: Membership
+    ) -> WriteResult:
+        size_bytes, start_time = sum(upload.size_bytes for upload in batch), time.monotonic()
+        backlog_bytes, result = self._window.start_write(size_bytes), None
+        try:
+            return (result := await self._write_uploads(batch, membership))
+        finally:
+            seconds = time.monotonic() - start_time
+            self._window.end_write(size_bytes)
+            self._window.record_duration(backlog_bytes, seconds, is_stored=result is not None)
+            if self._queue:
+                self._schedule_batches(0)
 
     async def _write_uploads(
         self, batch: list[PendingUpload], membership: Membership
@@ -215,6 +247,15 @@ class UploadBatcher:
         for payload_round, uploads in uploads_by_round.items():
             records = self._payloads.read_payloads(_list_handles(uploads))
             spawn_task(write_records(payload_round, records))
+
+
+def _has_receipt(state: ClusterState, upload: PendingUpload) -> bool:
+    site_id, sequence = upload.receipt.site_id, upload.receipt.sequence
+    return (
+        upload.round == state.round
+        and sequence <= state.open_round.get_highest_sequence(site_id)
+        and state.open_round.get_payload_key(site_id, sequence) is not None
+    )
 
 
 def _list_handles(batch: list[PendingUpload]) -> list[tuple[bytes, PayloadHandle]]:

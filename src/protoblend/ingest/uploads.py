@@ -201,7 +201,7 @@ class Ingest:
         latest: LatestUpload,
         store_again: Callable[[], None],
     ) -> None:
-        def handle_outcome(outcome: UploadOutcome) -> None:
+        def handle_outcome(outcome: UploadOutcome | None) -> None:
             if outcome is UploadOutcome.PAYLOAD_REQUIRED:
                 store_again()
             else:
@@ -284,8 +284,15 @@ class Ingest:
             )
 
     def _answer_new_upload(
-        self, call: SiteCall, query: messages.PutUpload, start_time: float, outcome: UploadOutcome
+        self,
+        call: SiteCall,
+        query: messages.PutUpload,
+        start_time: float,
+        outcome: UploadOutcome | None,
     ) -> None:
+        if outcome is None:
+            self._answer_resend(call, query, UploadOutcome.DUPLICATE)
+            return
         if outcome is UploadOutcome.TOKEN_REVOKED:
             raise create_token_error()
         receipts = self._follower.state.get_unsealed_receipts(query.round)

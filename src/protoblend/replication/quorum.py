@@ -11,10 +11,10 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.disk import StoreRequest, StoreResponse
 from protoblend.replication.voters import Membership, Voter
+from protoblend.replication.write_timeouts import WriteTimeouts
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.uploads import PayloadReference
 
-WRITE_TIMEOUT_SECONDS = 5.0
 # Once a quorum has answered a write, the other nodes get this long to confirm its references.
 _CONFIRMATION_TIMEOUT_SECONDS = 0.1
 # A node that falls further behind is skipped, and repairs itself later.
@@ -43,6 +43,7 @@ class QuorumWriter:
         self._node_name = node_name
         self._store_locally = store_locally
         self._send_request = send_request
+        self._timeouts = WriteTimeouts()
         self._write_counts: collections.Counter[str] = collections.Counter()
         # The next `_selective_count` confirmations after `_selective_time` ask only these disks.
         self._fast_disk_ids: set[str] = set()
@@ -100,12 +101,16 @@ class QuorumWriter:
         denials: dict[PayloadReference, set[str]] = collections.defaultdict(set)
         unconfirmed: dict[PayloadReference, set[str]] = {}
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(WRITE_TIMEOUT_SECONDS) as timeout:
+            async with self._timeouts.limit_write():
                 while pending and (unconfirmed or not membership.has_quorum(disk_ids)):
-                    if membership.has_quorum(disk_ids):
-                        now = asyncio.get_running_loop().time()
-                        timeout.reschedule(now + _CONFIRMATION_TIMEOUT_SECONDS)
-                    done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                    has_quorum = membership.has_quorum(disk_ids)
+                    done, pending = await asyncio.wait(
+                        pending,
+                        timeout=_CONFIRMATION_TIMEOUT_SECONDS if has_quorum else None,
+                        return_when=asyncio.FIRST_COMPLETED,
+                    )
+                    if not done:
+                        break
                     for response in _collect_responses(done, failures):
                         disk_ids.add(response.disk_id or "")
                         absent = response.absent_references

@@ -18,10 +18,11 @@ from protoblend.replication.disk import (
     StoreResponse,
 )
 from protoblend.replication.node_client import NodeClient
-from protoblend.replication.quorum import WRITE_TIMEOUT_SECONDS, QuorumWriter
+from protoblend.replication.quorum import QuorumWriter
 from protoblend.replication.replica import Replica
 from protoblend.replication.source_load import SourceLoad
 from protoblend.replication.voters import Membership
+from protoblend.replication.write_timeouts import WRITE_TIMEOUT_SECONDS
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.compression import decompress_payload, parse_base

@@ -6,11 +6,12 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from protoblend.control.state.commands import ChangeSites, CloseRound, NewReceipt
+from protoblend.control.state.commands import ChangeSites, CloseRound, CommitReceipts, NewReceipt
 from protoblend.control.state.initial_state import create_initial_state
 from protoblend.control.state.receipts import UploadOutcome
 from protoblend.control.state.sites import SiteRecord
 from protoblend.ingest import batcher
+from protoblend.ingest.write_window import MIN_WINDOW_SIZE_BYTES
 from protoblend.protocol.errors import ErrorCode, UnavailableError
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.uploads import compute_digest
@@ -24,6 +25,7 @@ class Script:
 
     def __init__(self):
         self.state = create_initial_state(RoundSettings(), Membership(voters={}), 0.0, None)
+        self.current_state = self.state
         # The outcome or the error code of each upload, by payload.
         self.results = {}
         # (payloads, future) and (command, future)
@@ -226,3 +228,24 @@ async def test_a_full_batch_waits_for_no_spacing(script, monkeypatch):
         script.add_upload(b"site-%d" % index)
         await run_ready_tasks()
     assert len(await asyncio.wait_for(script.finish_write(), 10)) == 512
+
+
+async def test_a_burst_is_written_within_the_window_of_bytes(script):
+    size_bytes = MIN_WINDOW_SIZE_BYTES // 8
+    for index in range(100):
+        script.add_upload(bytes([index]) * size_bytes, f"site-{index}")
+    for _ in range(10):
+        await run_ready_tasks()
+    assert script.writes.qsize() == 4
+    assert [len(await script.finish_write()) for _ in range(4)] == [2, 2, 2, 2]
+    assert len((await asyncio.wait_for(script.writes.get(), 10))[0]) > 2
+
+
+async def test_an_upload_that_another_node_commits_meanwhile_is_not_written(script):
+    script.add_upload(b"a")
+    script.add_upload(b"b")
+    receipt = NewReceipt("a", 1, 1, compute_digest(b"a"), "space/1", 0)
+    script.state.apply(CommitReceipts(round=1, epoch=0, new=[receipt], unchanged=[]))
+    assert await script.finish_write() == [b"b"]
+    await script.finish_append()
+    assert script.results == {b"a": None, b"b": UploadOutcome.CREATED}

@@ -5,6 +5,7 @@ connection and passes its socket to the storage process.
 """
 
 import asyncio
+import collections
 import contextlib
 import functools
 import socket
@@ -17,7 +18,7 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.disk import StoreRequest, StoreResponse
 from protoblend.replication.http_client import Endpoint, HttpClient
-from protoblend.replication.quorum import WRITE_TIMEOUT_SECONDS
+from protoblend.replication.write_timeouts import WRITE_TIMEOUT_SECONDS, WriteTimeouts
 from protoblend.runtime.tasks import spawn_task
 from protoblend.runtime.tls import start_tls_server
 from protoblend.serving.ipc.rpc import RpcChannel
@@ -73,19 +74,20 @@ class LinkServer:
 
 
 class LinkClient:
-    """Keeps one connection to each node, and replaces it after a timeout."""
+    """Keeps one connection to each node, and replaces it once its responses have stopped."""
 
     def __init__(self, cluster_id: str, tls: NodeTls) -> None:
         self._cluster_id = cluster_id
         self._tls = tls
         self._connector = HttpClient(tls.node_client)
         self._links: dict[Endpoint, asyncio.Task[RpcChannel]] = {}
+        self._timeouts = collections.defaultdict[str, WriteTimeouts](WriteTimeouts)
 
     async def send_request(self, address: NodeAddress, request: StoreRequest) -> StoreResponse:
         """Raises `ProblemError`."""
         channel = None
         try:
-            async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
+            async with self._timeouts[address.name].limit_write():
                 link = self._get_link(address)
                 channel = link.result() if link.done() else await asyncio.shield(link)
                 return await channel.call(LinkRequest(self._cluster_id, request), StoreResponse)

@@ -1,0 +1,57 @@
+"""Bounds the bytes that a node writes to a quorum at once. Pure.
+
+The window follows the measured duration of the writes, so it fits the scarcest link or disk. The
+remaining uploads wait before their write, where a timeout or a copy wastes nothing.
+See journal/overload.md.
+"""
+
+MIN_WINDOW_SIZE_BYTES = 256 << 10
+# A write may queue for this long. Sites send a copy of an upload after 1 s.
+_QUEUE_DELAY_SECONDS = 0.4
+# Below `WRITE_TIMEOUT_SECONDS`.
+_MAX_TARGET_SECONDS = 3.0
+# A link's token bucket or a disk's cache passes a small write faster than it could a large one.
+_MAX_GROWTH_FACTOR = 4
+# So that a link or disk has further batches while one is being acknowledged.
+_BATCHES_PER_WINDOW = 4
+
+
+class WriteWindow:
+    def __init__(self) -> None:
+        self._size_bytes: float = MIN_WINDOW_SIZE_BYTES
+        self._used_bytes = 0
+        # The duration of the last write that a smaller window could not have shortened.
+        self._base_seconds = 0.0
+
+    @property
+    def max_batch_size_bytes(self) -> int:
+        return int(self._size_bytes / _BATCHES_PER_WINDOW)
+
+    @property
+    def has_room(self) -> bool:
+        return self._used_bytes + self.max_batch_size_bytes <= self._size_bytes
+
+    def start_write(self, size_bytes: int) -> int:
+        """Return the backlog: the bytes of this write and of those ahead of it."""
+        self._used_bytes += size_bytes
+        return self._used_bytes
+
+    def end_write(self, size_bytes: int) -> None:
+        self._used_bytes -= size_bytes
+
+    def record_duration(self, backlog_bytes: int, seconds: float, *, is_stored: bool) -> None:
+        """By Little's law, the window that takes the target time is in proportion to the backlog.
+
+        A write that is not stored can only reduce the window.
+        """
+        is_small = backlog_bytes <= MIN_WINDOW_SIZE_BYTES / _BATCHES_PER_WINDOW
+        if is_stored and (is_small or self._size_bytes == MIN_WINDOW_SIZE_BYTES):
+            self._base_seconds = seconds
+        target_seconds = min(_QUEUE_DELAY_SECONDS + 2 * self._base_seconds, _MAX_TARGET_SECONDS)
+        size_bytes = (
+            backlog_bytes * target_seconds / max(seconds, target_seconds / _MAX_GROWTH_FACTOR)
+        )
+        if seconds > target_seconds:
+            self._size_bytes = max(min(self._size_bytes, size_bytes), MIN_WINDOW_SIZE_BYTES)
+        elif is_stored:
+            self._size_bytes = max(self._size_bytes, size_bytes)
