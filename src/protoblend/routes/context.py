@@ -95,15 +95,7 @@ async def _read_content(content: StreamReader) -> bytes:
 
 
 async def read_message(request: web.Request, message_type: type[_Message]) -> _Message:
-    body = await read_body(request)
-    try:
-        if request.content_type == MSGPACK_MEDIA_TYPE:
-            return msgspec.msgpack.decode(body, type=message_type)
-        return msgspec.json.decode(body, type=message_type)
-    except msgspec.ValidationError as error:
-        raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise ProblemError(ErrorCode.MALFORMED_BODY, f"request body: {error}") from None
+    return inputs.decode_message(await read_body(request), request.content_type, message_type)
 
 
 def parse_query(request: web.Request, query_type: type[_Message]) -> _Message:

@@ -1,28 +1,21 @@
-"""The routes that manage join tokens, and the one through which a device joins."""
+"""The routes that manage join tokens."""
 
-import hmac
-
-from aiohttp import hdrs, web
+from aiohttp import web
 
 from protoblend.control.archive.checkpointer import Checkpointer
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.membership.heartbeats import FailureDetector
 from protoblend.control.state import commands, joins
 from protoblend.control.state.machine import ClusterState
-from protoblend.control.state.registry import CONCURRENT_CHANGE, JOIN_ACTION
-from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.joins import (
-    JoinRequest,
-    JoinResponse,
     JoinTokenSummary,
     NewJoinToken,
     get_join_token_id,
 )
 from protoblend.protocol.site_settings import SiteSettings
-from protoblend.protocol.tokens import compute_verifier, format_site_token
+from protoblend.protocol.tokens import compute_verifier
 from protoblend.routes import context
-from protoblend.serving.access.authentication import RateLimiter
 from protoblend.serving.access.issuer import Issuer
 from protoblend.serving.http.operations import Operation
 
@@ -40,67 +33,6 @@ class JoinRoutes:
         self._committer = issuer.committer
         self._checkpointer = checkpointer
         self._get_cluster_time = heartbeats.get_cluster_time
-        self._rate_limiter = RateLimiter("join token")
-
-    @Operation(
-        "PUT /v1/joins/{site_id}",
-        "Enroll a new site, and get its token. A repeated request costs no use of the join token",
-        {200: JoinResponse},
-        token="join",
-        request=JoinRequest,
-        errors=(ErrorCode.CHANGE_REFUSED,),
-    )
-    async def join_site(self, request: web.Request) -> web.Response:
-        validate_identifier("site_id", site_id := request.match_info["site_id"])
-        message = await context.read_message(request, JoinRequest)
-        join_verifier = compute_verifier(request.headers[hdrs.AUTHORIZATION].split()[-1].encode())
-
-        def create_token(generation: int) -> bytes:
-            return format_site_token(site_id, generation, message.secret.encode())
-
-        def find_response(state: ClusterState) -> JoinResponse | None:
-            """The secret proves the identity, also after the join token has become invalid."""
-            if (site := state.sites.get(site_id)) is None:
-                return None
-            token = create_token(site.token_generation)
-            is_own = hmac.compare_digest(compute_verifier(token), site.verifier)
-            return JoinResponse(token.decode(), site.token_generation) if is_own else None
-
-        state = await self._follower.synchronize()
-        self._follower.require_feature_level(commands.JoinSite.feature_level)
-        if response := find_response(state):
-            return context.create_response(request, response)
-        if join_verifier not in state.join_tokens:
-            raise ProblemError(ErrorCode.UNAUTHORIZED, joins.INVALID_JOIN_TOKEN.reason)
-        self._rate_limiter.admit_request(token_id := get_join_token_id(join_verifier))
-        # A device joins again if a restore has lost its site, but not if an admin has removed it.
-        # One whose reply was lost does not know the generation of its token.
-        generations = {message.generation or 1, *state.list_withdrawn_generations(site_id)}
-        verifiers = (compute_verifier(create_token(item)) for item in generations)
-        if any(joins.is_token_withdrawn(state, verifier) for verifier in verifiers):
-            raise ProblemError(
-                ErrorCode.CHANGE_REFUSED, f"site {site_id!r} was revoked, rotated or deleted"
-            )
-        now, expires_at = self._get_cluster_time(), state.join_tokens[join_verifier].expires_at
-        if now < expires_at <= self._get_cluster_time(is_upper_bound=True):
-            raise UnavailableError(
-                f"this node knows too few clocks to tell whether join token {token_id} has expired"
-            )
-        generation = state.get_next_generation(site_id)
-        command = commands.JoinSite(
-            join_verifier=join_verifier,
-            token=commands.TokenRecord(
-                site_id, generation, compute_verifier(create_token(generation))
-            ),
-            audit=commands.AuditRecord(now, f"join-token/{token_id}", JOIN_ACTION, site_id),
-        )
-        outcome = joins.refuse_join(state, command) or await self._follower.submit(command)
-        # Another attempt of the same device may have been committed first.
-        if response := find_response(self._follower.state):
-            return context.create_response(request, response)
-        if outcome is CONCURRENT_CHANGE or not isinstance(outcome, tuple):
-            raise UnavailableError(CONCURRENT_CHANGE.reason)
-        raise ProblemError(ErrorCode.CHANGE_REFUSED, outcome.reason)
 
     @Operation(
         "GET /v1/admin/join-tokens",

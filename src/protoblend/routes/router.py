@@ -1,7 +1,6 @@
 """Turns declared operations into aiohttp routes that check the caller's token first."""
 
 import contextlib
-import re
 import time
 
 from aiohttp import hdrs, web
@@ -13,14 +12,12 @@ from protoblend.control.consensus.follower import LogFollower
 from protoblend.protocol.admin import CA_SIGNATURE_HEADER, CLUSTER_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.identifiers import validate_identifier
-from protoblend.protocol.joins import JOIN_TOKEN_PATTERN
 from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.routes import context
 from protoblend.routes.context import OPERATOR
 from protoblend.serving.access.authentication import (
     Authenticator,
     OperatorCredential,
-    SiteCredential,
 )
 from protoblend.serving.access.changes import ChangeRequest
 from protoblend.serving.http.operations import Operation, collect_operations
@@ -40,15 +37,11 @@ class Router:
 
     def _create_route(self, operation: Operation, handler: Handler) -> web.RouteDef:
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            if operation.token == "site":
-                await self._authorize_site(request)
-            elif operation.token == "optional":
+            if operation.token == "optional":
                 # Without a quorum, the token cannot be checked and the caller is anonymous.
                 with contextlib.suppress(UnavailableError):
                     if hdrs.AUTHORIZATION in request.headers:
                         request[OPERATOR] = await self._authorize_operator(request, operation)
-            elif operation.token == "join":
-                await self._require_join_token(request)
             elif operation.token != "none":
                 await self._admit_operator(request, operation)
             return await handler(request)
@@ -73,20 +66,6 @@ class Router:
         request[context.CHANGE] = ChangeRequest(
             request[OPERATOR], arrival_time, arrival_revision, expected_revision, change_id
         )
-
-    async def _require_join_token(self, request: web.Request) -> None:
-        """The handler decides whether the token is valid."""
-        authorization = request.headers.get(hdrs.AUTHORIZATION, "")
-        scheme, _, token = authorization.partition(" ")
-        if scheme.lower() != "bearer" or not re.search(JOIN_TOKEN_PATTERN, token.strip()):
-            await self._authenticator.authenticate(authorization)
-            raise ProblemError(ErrorCode.FORBIDDEN, "this path needs a join token")
-
-    async def _authorize_site(self, request: web.Request) -> None:
-        site = await self._authenticator.authenticate(request.headers.get(hdrs.AUTHORIZATION, ""))
-        if not isinstance(site, SiteCredential) or site.site_id != request.match_info["site_id"]:
-            raise ProblemError(ErrorCode.FORBIDDEN, "this path needs the token of its own site")
-        self._follower.require_quorum()
 
     async def _authorize_operator(
         self, request: web.Request, operation: Operation

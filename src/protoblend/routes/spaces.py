@@ -1,14 +1,11 @@
-"""The routes through which sites agree on what the embeddings of a space mean."""
+"""The routes that list and replace the definitions of spaces."""
 
-import msgspec
 from aiohttp import web
 
 from protoblend.control.consensus.follower import LogFollower
-from protoblend.control.state.commands import DefineSpace, ReplaceSpace
-from protoblend.protocol.errors import ErrorCode
+from protoblend.control.state.commands import ReplaceSpace
 from protoblend.protocol.identifiers import validate_identifier
-from protoblend.protocol.spaces import DefinitionSource, DefinitionSummary, SpaceDefinition
-from protoblend.protocol.uploads import validate_media_type
+from protoblend.protocol.spaces import DefinitionSource, DefinitionSummary
 from protoblend.routes import context
 from protoblend.serving.access.changes import ChangeCommitter
 from protoblend.serving.http.operations import Operation
@@ -18,26 +15,6 @@ class SpaceRoutes:
     def __init__(self, follower: LogFollower, committer: ChangeCommitter) -> None:
         self._follower = follower
         self._committer = committer
-
-    @Operation(
-        "PUT /v1/sites/{site_id}/space-definition",
-        "Propose a definition of a space, and get the one that is in force",
-        {200: SpaceDefinition},
-        token="site",
-        request=SpaceDefinition,
-        errors=(ErrorCode.CHANGE_REFUSED, ErrorCode.UNSUPPORTED_MEDIA_TYPE),
-    )
-    async def define_space(self, request: web.Request) -> web.Response:
-        site_id = request.match_info["site_id"]
-        validate_media_type(request.content_type)
-        proposal = await context.read_message(request, SpaceDefinition)
-        # Authentication has read the log. A later replacement makes the site ask again.
-        state = self._follower.state
-        is_revision = state.space_definitions.is_affected_by(site_id, proposal)
-        if is_revision or state.can_define_space(site_id, proposal):
-            await self._follower.submit(DefineSpace(site_id=site_id, definition=proposal))
-        value = self._follower.state.space_definitions.get_value(proposal.key)
-        return context.create_response(request, msgspec.structs.replace(proposal, value=value))
 
     @Operation(
         "GET /v1/admin/spaces",

@@ -78,6 +78,11 @@ class AcceptingState:
     def run_step(self, request, step, *arguments):
         step(*arguments)
 
+    def refuse_request(self, request, error):
+        assert request.path.startswith("/v1/joins/"), "the token must be checked before a refusal"
+        check_refusal(messages.Failure.from_error(error))
+        request.send_response(error.code.status, {})
+
     def send_call(self, request, site_id, query, handle_reply, on_end=None):
         # A message that the state process cannot decode would end the channel.
         call = messages.Call(0, request.get_header(b"authorization"), site_id, True, query)
@@ -163,6 +168,10 @@ SITE_REQUESTS = [
     b"Accept: */*;q=0.5, a/b\r\n\r\n",
     b"GET /v1/sites/bus-1/rounds/1/uploads/2 HTTP/1.1\r\nHost: n\r\n"
     b"Authorization: Bearer a\r\n\r\n",
+    b"PUT /v1/sites/bus-1/space-definition HTTP/1.1\r\nHost: n\r\nContent-Length: 45\r\n"
+    b'Content-Type: application/json\r\n\r\n{"space":"a","subject":"columns","value":"b"}',
+    b"PUT /v1/joins/bus-1 HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer pbj1.%b\r\n"
+    b'Content-Length: 77\r\n\r\n{"secret":"%b"}' % (b"0" * 64, b"0" * 64),
     format_upload_request(
         gzip.compress(uploads.encode_upload(UPLOADS[2], JSON_MEDIA_TYPE), mtime=0),
         b"Content-Type: application/json; charset=utf-8\r\nContent-Encoding: gzip",

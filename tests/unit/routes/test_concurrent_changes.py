@@ -23,6 +23,7 @@ from protoblend.routes.admin_cluster import ClusterRoutes
 from protoblend.routes.admin_rounds import RoundRoutes
 from protoblend.routes.admin_sites import InventoryRoutes
 from protoblend.routes.joins import JoinRoutes
+from protoblend.routes.registry_calls import RegistryCalls
 from protoblend.routes.router import Router
 from protoblend.serving.access.authentication import Authenticator
 from protoblend.serving.access.issuer import Issuer
@@ -93,6 +94,7 @@ class AdminApi:
             RoundRoutes(follower, clock, None, None, None, issuer.committer),
             JoinRoutes(follower, issuer, checkpointer, heartbeats),
         )
+        self.registry = RegistryCalls(follower, heartbeats)
         self._handlers = {f"{route.method} {route.path}": route.handler for route in routes}
 
     def read_status(self):

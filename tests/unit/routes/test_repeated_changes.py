@@ -1,11 +1,17 @@
 """A change takes effect at most once, and a withdrawn device does not join again."""
 
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
 import pytest
 
 from protoblend.control.state import commands
 from protoblend.control.state.snapshots import decode_state, encode_state
-from protoblend.protocol.joins import get_join_token_id
+from protoblend.protocol.joins import JoinRequest, get_join_token_id
 from protoblend.protocol.tokens import compute_verifier
+from protoblend.serving.calls import SiteCall
+from protoblend.serving.ipc import messages
 from tests.unit.routes import test_concurrent_changes
 from tests.unit.routes.test_concurrent_changes import REQUESTS, change_sites, hold_request
 
@@ -24,9 +30,19 @@ REVOKE_JOIN_TOKEN = (
 DAY_SECONDS = 86400
 
 
+def create_call(site_id):
+    """Return a call, and the future of its reply."""
+    future = asyncio.get_running_loop().create_future()
+    caller = SimpleNamespace(send_reply=lambda _, reply: future.set_result(reply))
+    return SiteCall(caller, 0, site_id), future
+
+
 async def join_site(api, secret="2" * 64):
-    request = "PUT /v1/joins/{site_id}", {"secret": secret}, {"site_id": "s"}
-    return await api.send_request(*request, token=JOIN_TOKEN)
+    call, future = create_call("s")
+    api.registry.join_site(call, messages.JoinSite(JOIN_TOKEN, JoinRequest(secret)))
+    if isinstance(reply := await future, messages.Failure):
+        return reply.code.value
+    return msgspec.to_builtins(reply.message)
 
 
 async def test_a_repeated_enrollment_revives_no_site_after_many_changes_and_30_days(reset_nodes):

@@ -1,10 +1,12 @@
-"""Proxies the admin, dashboard and health routes to the state process, which has their data."""
+"""Proxies the admin, dashboard and health routes to the state process, which has their data.
+
+Each request costs a socket and holds one of few slots, so no route that sites call belongs here.
+"""
 
 import asyncio
 import collections
 import contextlib
 import socket
-from collections.abc import Collection
 
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
@@ -16,7 +18,6 @@ CLIENT_HOST_HEADER = "X-Forwarded-For"
 
 # For each queue.
 _MAX_REQUEST_COUNT = 256
-_MAX_SITE_REQUEST_COUNT = 4
 # An admin's request may be what blocks the state process, so it expires later than the others.
 _MAX_ADMIN_SILENCE_SECONDS = 60.0
 _READ_SIZE_BYTES = 1 << 20
@@ -39,19 +40,14 @@ class Forwarder:
         self._state = state
         self._socket_name = socket_name
         self._admin_queue = _Queue(32)
-        self._probe_queue, self._site_queue, self._other_queue = _Queue(2), _Queue(2), _Queue(2)
+        self._probe_queue, self._metrics_queue, self._other_queue = _Queue(2), _Queue(2), _Queue(2)
 
     def forward_request(self, request: Request) -> None:
         """Raises `ProblemError` if the request cannot be queued."""
         self._state.require_answering()
         queue = self._choose_queue(request.path)
-        if queue is self._site_queue:
-            token = request.get_header(b"authorization")
-            own = [other for other in queue.tasks if other.get_header(b"authorization") == token]
-            if len(own) >= _MAX_SITE_REQUEST_COUNT:
-                self._displace_request(queue, own, request)
         if len(queue.tasks) >= _MAX_REQUEST_COUNT:
-            self._displace_request(queue, queue.tasks, request)
+            self._displace_request(queue, request)
         task = queue.tasks[request] = spawn_task(self._relay_exchange(request, queue))
         task.add_done_callback(lambda _: queue.tasks.pop(request, None))
         request.on_abort = task.cancel
@@ -61,7 +57,7 @@ class Forwarder:
         try:
             self._state.require_answering()
         except ProblemError as error:
-            queues = [self._probe_queue, self._site_queue, self._other_queue]
+            queues = [self._probe_queue, self._metrics_queue, self._other_queue]
             if self._state.silence_seconds > _MAX_ADMIN_SILENCE_SECONDS:
                 queues.append(self._admin_queue)
             for queue in queues:
@@ -71,17 +67,18 @@ class Forwarder:
     def _choose_queue(self, path: str) -> _Queue:
         if path.startswith("/v1/admin/"):
             return self._admin_queue
-        if path.startswith("/v1/sites/"):
-            return self._site_queue
+        if path == "/metrics":
+            return self._metrics_queue
         return self._probe_queue if path in ("/healthz", "/readyz") else self._other_queue
 
-    def _displace_request(self, queue: _Queue, others: Collection[Request], new: Request) -> None:
+    def _displace_request(self, queue: _Queue, new: Request) -> None:
         """Refuse the oldest stalled request, or else the newest of the token that has the most."""
+        others = queue.tasks
         error = ProblemError(ErrorCode.OVERLOADED, f"{len(others)} requests are queued")
         refused = next((other for other in others if not other.is_body_complete), None)
         if refused is None:
             by_token = collections.defaultdict(list)
-            for request in (new, *reversed(list(others))):
+            for request in (new, *reversed(others)):
                 by_token[request.headers.get(b"authorization")].append(request)
             refused = max(by_token.values(), key=len)[0]
         refused.throttle_response()

@@ -11,12 +11,19 @@ from urllib.parse import parse_qsl, unquote
 
 from protoblend.ingest.admission import UploadAdmission
 from protoblend.node.frontend.blend_api import BlendApi
+from protoblend.node.frontend.registry_api import RegistryApi
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.node.frontend.upload_api import UploadApi
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.serving.http import inputs
 from protoblend.serving.http.connection import Request, send_failure
-from protoblend.serving.http.site_operations import BLEND_PATH, ROUND_PATH, UPLOAD_PATH
+from protoblend.serving.http.site_operations import (
+    BLEND_PATH,
+    DEFINITION_PATH,
+    JOIN_PATH,
+    ROUND_PATH,
+    UPLOAD_PATH,
+)
 from protoblend.serving.ipc import messages
 
 # A whole fleet sends few distinct queries.
@@ -28,13 +35,19 @@ class SiteApi:
         self._state = state
         self._uploads = UploadApi(state, admission)
         self._blends = blends
+        registry = RegistryApi(state, self._uploads.refuse_request)
         handlers: dict[str, dict[bytes, Callable[..., None]]] = {
             ROUND_PATH: {b"GET": self._get_current_round},
             BLEND_PATH: {b"GET": self._get_blend},
             UPLOAD_PATH: {b"PUT": self._uploads.put_upload, b"GET": self._uploads.get_receipt},
+            DEFINITION_PATH: {b"PUT": registry.define_space},
+            JOIN_PATH: {b"PUT": registry.join_site},
         }
+        for methods in handlers.values():
+            if b"GET" in methods:
+                methods[b"HEAD"] = methods[b"GET"]
         self._routes = [
-            (re.compile(re.sub(r"{\w+}", "([^/]+)", path)), methods | {b"HEAD": methods[b"GET"]})
+            (re.compile(re.sub(r"{\w+}", "([^/]+)", path)), methods)
             for path, methods in handlers.items()
         ]
 

@@ -31,6 +31,7 @@ class _PendingCall(NamedTuple):
     request: Request
     handle_reply: Callable[[Any], None]
     on_end: Callable[[messages.Reply | None], None] | None
+    is_join: bool
 
 
 class StateClient:
@@ -81,7 +82,8 @@ class StateClient:
         `on_end` gets the reply first, or None if the call is cancelled.
         """
         call_id = next(self._call_ids)
-        self._calls[call_id] = _PendingCall(request, handle_reply, on_end)
+        is_join = isinstance(query, messages.JoinSite)
+        self._calls[call_id] = _PendingCall(request, handle_reply, on_end, is_join)
         self._deadlines[call_id] = time.monotonic() + CALL_TIMEOUT_SECONDS
         request.on_abort = functools.partial(self._cancel_call, call_id)
         authorization, is_first = request.get_header(b"authorization"), request.call_count == 0
@@ -158,9 +160,10 @@ class StateClient:
             return
         if (call := self._end_call(message.call_id, message.reply)) is not None:
             request, reply = call.request, message.reply
-            self.record_authentication(
-                request, reply.code if isinstance(reply, messages.Failure) else None
-            )
+            code = reply.code if isinstance(reply, messages.Failure) else None
+            # A join can be refused before its token is checked.
+            is_unchecked = call.is_join and code is ErrorCode.CHANGE_REFUSED
+            self.record_authentication(request, ErrorCode.UNAUTHORIZED if is_unchecked else code)
             if isinstance(reply, messages.Failure):
                 self.send_failure(request, reply)
             else:

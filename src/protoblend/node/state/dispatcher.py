@@ -4,6 +4,7 @@ from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.machine import ClusterState
 from protoblend.ingest.uploads import Ingest
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.routes.registry_calls import RegistryCalls
 from protoblend.serving.access.authentication import (
     Authenticator,
     SiteCredential,
@@ -19,15 +20,19 @@ class Dispatcher:
         authenticator: Authenticator,
         follower: LogFollower,
         ingest: Ingest,
+        registry: RegistryCalls,
     ) -> None:
         self._authenticator = authenticator
         self._follower = follower
         self._ingest = ingest
+        self._registry = registry
         self._waits = SharedWaits()
 
     def handle_call(self, call: SiteCall, message: messages.Call) -> None:
+        if isinstance(message.query, messages.JoinSite):
+            self._registry.join_site(call, message.query)
         # After a pause, even a refusal must not rest on a token that was revoked meanwhile.
-        if self._follower.is_stale or not self._try_call(call, message):
+        elif self._follower.is_stale or not self._try_call(call, message):
 
             def retry_call(state: ClusterState) -> None:
                 if not self._try_call(call, message):
@@ -58,5 +63,7 @@ class Dispatcher:
                 self._ingest.probe_upload(call, query)
             case messages.GetReceipt() as query:
                 self._ingest.get_receipt(call, query)
+            case messages.ProposeDefinition() as query:
+                self._registry.define_space(call, query.proposal)
             case messages.Refuse() as query:
                 call.send_reply(query.failure)

@@ -39,6 +39,7 @@ from protoblend.reporting.cache_file import CacheFile
 from protoblend.rounds.clock import ROUND_TIMER_FILE, RoundClock, RoundTimer
 from protoblend.rounds.compute_client import ComputeClient
 from protoblend.rounds.owners import Owners
+from protoblend.routes.registry_calls import RegistryCalls
 from protoblend.serving.access.authentication import Authenticator
 from protoblend.serving.access.bundle_secrets import BundleSecrets
 from protoblend.serving.access.issuer import Issuer
@@ -232,7 +233,8 @@ def _create_site_service(
     checker = PollChecker(follower, authenticator, clock, rounds.compute)
     name = bundle.config.node.name
     delivery = DeliveryRelay(name, follower, checker, rounds.compute, owners, clock, metrics)
-    dispatcher = Dispatcher(authenticator, follower, ingest)
+    registry = RegistryCalls(follower, replication.heartbeats)
+    dispatcher = Dispatcher(authenticator, follower, ingest, registry)
     front_ends = FrontEndPool(bundle, dispatcher.handle_call, delivery, metrics)
     lifecycle = SiteLifecycle(
         front_ends,

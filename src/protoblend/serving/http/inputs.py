@@ -3,6 +3,9 @@
 import math
 import re
 import zlib
+from typing import TypeVar
+
+import msgspec
 
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.limits import (
@@ -11,6 +14,9 @@ from protoblend.protocol.limits import (
     MAX_INTEGER,
     MAX_WAIT_SECONDS,
 )
+from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
+
+_Message = TypeVar("_Message")
 
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 _MAX_GZIP_MEMBER_COUNT = 1024
@@ -71,6 +77,17 @@ def decode_body(body: bytes, content_encoding: str) -> bytes:
             f"Content-Encoding {content_encoding[:40]!r} must be gzip",
         )
     return _decompress_gzip(body)
+
+
+def decode_message(body: bytes, media_type: str, message_type: type[_Message]) -> _Message:
+    try:
+        if media_type == MSGPACK_MEDIA_TYPE:
+            return msgspec.msgpack.decode(body, type=message_type)
+        return msgspec.json.decode(body, type=message_type)
+    except msgspec.ValidationError as error:
+        raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ProblemError(ErrorCode.MALFORMED_BODY, f"request body: {error}") from None
 
 
 def split_list(value: str) -> list[str]:

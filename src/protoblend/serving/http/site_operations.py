@@ -2,18 +2,22 @@
 
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode
+from protoblend.protocol.joins import JoinRequest, JoinResponse
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
     OWNERS_HEADER,
     CurrentRound,
     Receipt,
 )
+from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import JsonUpload
 from protoblend.serving.http.operations import Operation
 
 ROUND_PATH = "/v1/rounds/current"
 UPLOAD_PATH = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
 BLEND_PATH = "/v1/sites/{site_id}/blend"
+DEFINITION_PATH = "/v1/sites/{site_id}/space-definition"
+JOIN_PATH = "/v1/joins/{site_id}"
 
 SITE_OPERATIONS = {
     "get_current_round": Operation(
@@ -61,5 +65,21 @@ SITE_OPERATIONS = {
         query=("after", "wait", "receipt_round"),
         headers=(OWNERS_HEADER,),
         errors=(ErrorCode.BLEND_EXPIRED, ErrorCode.OVERLOADED),
+    ),
+    "define_space": Operation(
+        f"PUT {DEFINITION_PATH}",
+        "Propose a definition of a space, and get the one that is in force",
+        {200: SpaceDefinition},
+        token="site",
+        request=SpaceDefinition,
+        errors=(ErrorCode.CHANGE_REFUSED, ErrorCode.UNSUPPORTED_MEDIA_TYPE),
+    ),
+    "join_site": Operation(
+        f"PUT {JOIN_PATH}",
+        "Enroll a new site, and get its token. A repeated request costs no use of the join token",
+        {200: JoinResponse},
+        token="join",
+        request=JoinRequest,
+        errors=(ErrorCode.CHANGE_REFUSED,),
     ),
 }

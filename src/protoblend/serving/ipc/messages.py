@@ -6,6 +6,8 @@ They are never stored or sent to another node, so they have no format version.
 import msgspec
 
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.joins import JoinRequest, JoinResponse
+from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.serving.ipc.payload_buffer import PayloadHandle
 
 # The state process sends a `Status` at this interval, and gets a `FrontEndReport` in response.
@@ -91,13 +93,26 @@ class GetReceipt(_Message):
     sequence: int
 
 
+class ProposeDefinition(_Message):
+    """Answered by `DefinitionReply`."""
+
+    proposal: SpaceDefinition
+
+
+class JoinSite(_Message):
+    """Answered by `JoinReply`. The call needs no site's token."""
+
+    join_token: str
+    message: JoinRequest
+
+
 class Refuse(_Message):
     """An invalid request. Answered by `failure`, unless authentication fails first."""
 
     failure: Failure
 
 
-Query = ProbeUpload | PutUpload | PutDigest | GetReceipt | Refuse
+Query = ProbeUpload | PutUpload | PutDigest | GetReceipt | ProposeDefinition | JoinSite | Refuse
 
 
 class Call(_Message):
@@ -139,7 +154,15 @@ class ReceiptReply(_Message):
     is_new: bool
 
 
-Reply = ContentRequest | ReceiptReply | Failure
+class DefinitionReply(_Message):
+    message: SpaceDefinition
+
+
+class JoinReply(_Message):
+    message: JoinResponse
+
+
+Reply = ContentRequest | ReceiptReply | DefinitionReply | JoinReply | Failure
 
 
 class Response(_Message):

@@ -129,3 +129,13 @@ async def test_an_admin_request_ends_when_the_state_process_is_silent_for_a_minu
         front_end.state.expire_calls()
         front_end.forwarder.expire_requests()
     assert transport.output.startswith(b"HTTP/1.1 503")
+
+
+async def test_requests_for_unknown_paths_cannot_fill_the_queue_of_the_metrics(front_end):
+    front_end.is_answering.clear()
+    for _ in range(300):
+        front_end.send_request("GET", "/v1/unknown")
+    transport = front_end.send_request("GET", "/metrics")
+    front_end.is_answering.set()
+    await wait_until(lambda: transport.output, 10, 0.01)
+    assert transport.output.endswith(b"ok")
