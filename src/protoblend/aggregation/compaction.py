@@ -3,10 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import Floats, Integers, Rows
-from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
-from protoblend.aggregation.native.simd import get_address, prefetch_row
-from protoblend.aggregation.sites import TileBlends
+from protoblend.aggregation.arithmetic import Floats, Rows
+from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
+from protoblend.aggregation.native.simd import copy_bytes, get_address, prefetch_row
 from protoblend.protocol.blends import COMPACT_HEADER_ROW_COUNT
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -14,7 +13,7 @@ Levels = NDArray[np.uint8]
 
 _MAX_LEVEL = 255
 # Fewer rows are smaller as float32.
-_MIN_ROW_COUNT = 3
+MIN_COMPACT_ROW_COUNT = 3
 # One huge class would leave the others indistinguishable. So a blend stays float32 unless at least
 # half of its adjacent classes differ by this many levels on average.
 _MIN_LEVEL_DIFFERENCE = 2
@@ -25,60 +24,23 @@ _MIN_STEPS_BETWEEN_CLASSES = 8.0
 _MAX_STEP_TO_NORM_RATIO = 16.0
 
 
-def compact_blends(
-    tile: TileBlends, is_requested: NDArray[np.bool_], checks_steps: bool
-) -> list[bytes]:
-    """Return the compact rows of each site of `tile`, or no bytes if it keeps float32."""
-    if not is_requested.any():
-        return [b""] * len(is_requested)
-    site_count, _, dimension = tile.rows.shape
-    stride = (COMPACT_HEADER_ROW_COUNT + CLASS_COUNT) * dimension
-    output = np.empty((site_count, COMPACT_HEADER_ROW_COUNT + CLASS_COUNT, dimension), np.uint8)
-    bounds, row_counts = np.empty((2, dimension), np.float32), np.array(is_requested, np.int64)
-    header = bounds.view(np.uint8).reshape(COMPACT_HEADER_ROW_COUNT, dimension)
-    _compact_tile(tile, np.empty(dimension), bounds, header, output, row_counts, checks_steps)
-    # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
-    data = output.data.cast("B")
-    return [
-        data[start : start + row_count * dimension].tobytes()
-        for start, row_count in zip(range(0, len(data), stride), row_counts.tolist(), strict=True)
-    ]
+@compile_subroutine
+def write_compact_rows(
+    rows: Rows, checks_steps: bool, factors: Floats, bounds: Rows, output: Levels
+) -> bool:
+    """Write the compact form of `rows` to the start of `output`, or return False if it is unsafe.
 
-
-@compile_kernel
-def _compact_tile(
-    tile: TileBlends,
-    factors: Floats,
-    bounds: Rows,
-    header: Levels,
-    output: Levels,
-    row_counts: Integers,
-    checks_steps: bool,
-) -> None:
-    """Encode the sites whose `row_counts` is 1, and set it to the number of `output` rows.
-
-    `header` is a view of the bytes of `bounds`.
+    `factors` and `bounds` are scratch space for one and two rows.
     """
-    for site in range(len(row_counts)):
-        count = 0
-        for support in tile.support[site]:
-            count += row_counts[site] * (support > 0)
-        rows, is_compact = tile.rows[site, :count], False
-        if count >= _MIN_ROW_COUNT:
-            levels = output[site, COMPACT_HEADER_ROW_COUNT:]
-            is_compact = _compact_rows(rows, factors, bounds, levels)
-            if checks_steps:
-                is_compact = is_compact and _are_steps_safe(rows, bounds[0], bounds[1])
-        row_counts[site] = COMPACT_HEADER_ROW_COUNT + count if is_compact else 0
-        for row in range(COMPACT_HEADER_ROW_COUNT * is_compact):
-            source, target = header[row], output[site, row]
-            for index in range(len(target)):
-                target[index] = source[index]
+    levels = output[COMPACT_HEADER_ROW_COUNT * rows.shape[1] :]
+    is_compact = _compact_rows(rows, factors, bounds, levels)
+    copy_bytes(get_address(output), get_address(bounds), bounds.nbytes)
+    return is_compact and (not checks_steps or _are_steps_safe(rows, bounds[0], bounds[1]))
 
 
 @compile_subroutine
 def _compact_rows(rows: Rows, factors: Floats, bounds: Rows, levels: Levels) -> bool:
-    """Write `bounds` and `levels`. Return whether the levels resolve the classes."""
+    """Write `bounds` and the flat `levels`. Return whether the levels resolve the classes."""
     minimums, maximums = bounds[0], bounds[1]
     minimums[:], maximums[:] = np.inf, -np.inf
     for row in range(len(rows)):
@@ -94,7 +56,8 @@ def _compact_rows(rows: Rows, factors: Floats, bounds: Rows, levels: Levels) -> 
         bounds[1, index], factors[index] = step, 1.0 / step if step > 0 else 0.0
     resolved_count = 0
     for row in range(len(rows)):
-        values, row_levels, previous_levels = rows[row], levels[row], levels[max(row - 1, 0)]
+        values, row_levels = rows[row], levels[row * len(factors) :]
+        previous_levels = levels[max(row - 1, 0) * len(factors) :]
         # The next site's rows follow these, and a tile's rows exceed the L2 cache.
         prefetch_row(get_address(values) + CLASS_COUNT * values.nbytes, len(values))
         for index in range(len(values)):

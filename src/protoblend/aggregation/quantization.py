@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, get_magnitude_bits
+from protoblend.aggregation.native.amx import AMX_BLOCK_SIZE, enable_amx
 from protoblend.aggregation.native.jit import (
     compile_inline,
     compile_kernel,
@@ -18,6 +19,7 @@ from protoblend.aggregation.native.jit import (
     map_ranges,
 )
 from protoblend.aggregation.native.products import (
+    AMX_LAYOUT,
     BLOCK_PANEL_COUNT,
     BLOCK_ROW_COUNT,
     BYTE_LAYOUT,
@@ -121,6 +123,9 @@ def create_quantizer(centers: Floats, feature_weights: Floats, precision: Precis
         MAX_HALF_NORM - math.sqrt(dimension // 2 + 1) / 2 if precision == "narrow" else 0.0
     )
     word_count = -(-dimension // (2 if layout == INT16_LAYOUT else 4))
+    # Padding a shorter row would multiply the memory of its levels.
+    if layout == BYTE_LAYOUT and 2 * word_count > AMX_BLOCK_SIZE and enable_amx():
+        layout, word_count = AMX_LAYOUT, -(-word_count // AMX_BLOCK_SIZE) * AMX_BLOCK_SIZE
     return Quantizer(centers, feature_weights, max_level, max_half_norm, layout, word_count)
 
 
@@ -134,11 +139,11 @@ def _allocate_centered_row(quantizer: Quantizer) -> Floats:
 
 def allocate_queries(query_count: int, quantizer: Quantizer) -> Queries:
     """Return the buffers that `quantize_queries` fills."""
-    # `multiply_block` reads a whole block of rows, and the extra products are ignored.
-    shape = (ROW_COUNT, query_count + BLOCK_ROW_COUNT)
+    # A product reads a whole block of rows, and the extra products are ignored.
+    shape = (ROW_COUNT, query_count + max(BLOCK_ROW_COUNT, AMX_BLOCK_SIZE))
     return Queries(
         row_counts=np.empty(ROW_COUNT, np.int64),
-        values=np.empty((*shape, quantizer.word_count), np.int32),
+        values=allocate_aligned((*shape, quantizer.word_count), np.int32),
         members=np.empty(shape, np.int64),
         biases=np.empty(shape, np.int32),
         scales=np.empty(shape),
@@ -231,7 +236,7 @@ def _quantize_row(
     if quantizer.max_half_norm > 0:
         scale = max(scale, _measure_larger_half(centered) / quantizer.max_half_norm)
     factor, values = 1.0 / scale if scale > 0 else 0.0, centered[: len(center)]
-    words[-1] = 0
+    words[-AMX_BLOCK_SIZE:] = 0
     if quantizer.layout == INT16_LAYOUT:
         return scale, scale * scale * _round_levels(values, factor, words.view(np.int16))
     return scale, scale * scale * _round_levels(values, factor, words.view(np.int8))
@@ -262,7 +267,7 @@ def _round_levels(values: Floats, factor: float, levels: NDArray[np.integer]) ->
 def _compute_bias(words: Words, layout: int) -> int:
     """Return the initial sum that cancels a panel's offset in its product with `words`."""
     lower = upper = np.int32(0)
-    for index in range(0 if layout == INT16_LAYOUT else len(words)):
+    for index in range(len(words) if LEVEL_OFFSETS[layout] else 0):
         word = words[index]
         lower = np.int32(lower + np.int8(word) + np.int8(word >> 8))
         upper = np.int32(upper + np.int8(word >> 16) + np.int8(word >> 24))

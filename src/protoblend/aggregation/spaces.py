@@ -1,4 +1,4 @@
-"""One space of a closed round: from its reference uploads to `Blend` objects."""
+"""One space of a closed round: from its reference uploads to encoded blends."""
 
 import functools
 import hashlib
@@ -12,14 +12,13 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.columns import Profile, UploadColumns
-from protoblend.aggregation.compaction import compact_blends
+from protoblend.aggregation.arithmetic import Integers
+from protoblend.aggregation.columns import Column, Profile, UploadColumns
+from protoblend.aggregation.encoding import BlendEncoder, SharedFields
 from protoblend.aggregation.native.jit import map_ranges, start_call
 from protoblend.aggregation.peer.deviations import compute_fleet_deviations, sample_sites
 from protoblend.aggregation.sites import (
     BATCH_SIZE,
-    CLASS_BITS,
     Batch,
     Blender,
     Recipients,
@@ -30,7 +29,7 @@ from protoblend.aggregation.sites import (
 from protoblend.aggregation.strategies import prepare_space
 from protoblend.aggregation.versions import STAGES
 from protoblend.protocol.blends import Blend
-from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.encoded_blends import EncodedBlends
 from protoblend.protocol.room_types import NO_ROOM_TYPE, compute_room_type_bucket
 from protoblend.protocol.rounds import WITHDRAWAL_MARKER_PREFIX, RoundRecord
 
@@ -39,21 +38,18 @@ SpaceKey = tuple[str, int]
 
 # A site that holds fleet deviations gets new ones once in this many rounds.
 _DEVIATIONS_INTERVAL_ROUNDS = 6
-# Every positive float with 3 significant bits, by its bit pattern after this shift.
-_ROUNDED_SHIFT = 50
-_ROUNDED_FLOATS = (
-    (np.arange(1 << 63 - _ROUNDED_SHIFT) << _ROUNDED_SHIFT).view(np.float64).astype(object)
-)
 
 
 class _Options(NamedTuple):
     """What the tags of one profile ask for."""
 
     has_model: bool
-    # The key of the deviations that the site holds, or None unless it gets a compact blend.
-    held_key: str | None
+    is_compact: bool
+    # Whether the site holds fleet deviations that have the round's key.
+    holds_deviations: bool
     bucket: int
-    room_type_digest: str
+    # An index into the distinct room type digests of a tile, of which the first is empty.
+    digest_index: int
 
 
 class PreparedSpace:
@@ -73,6 +69,7 @@ class PreparedSpace:
         self._stages = stages = STAGES[record.algorithm_version]
         self._name, dimension = key
         self._input_digest = input_digest
+        self._encoder = BlendEncoder(dimension, stages.checks_compact_steps)
         self._settings_digest = _compute_settings_digest(record)
         self._describe_room_type = functools.lru_cache(4096)(
             functools.partial(_describe_room_type, record)
@@ -133,62 +130,58 @@ class PreparedSpace:
         indices = self._site_ids.searchsorted(site_ids.astype(self._site_ids.dtype))
         return np.where(self._site_ids.take(indices, mode="clip") == site_ids, indices, -1)
 
-    def build_blends(self, site_ids: list[str], table: SiteTable, tile: TileBlends) -> list[Blend]:
+    def encode_blends(
+        self, site_ids: NDArray[np.bytes_], table: SiteTable, tile: TileBlends
+    ) -> EncodedBlends:
         """Return the blends in `tile`, each with the fields that its site's tags ask for."""
         profile_indices, profiles = table.profiles
-        all_options = [self._get_options(profile) for profile in profiles]
-        is_compact = np.array([options.held_key is not None for options in all_options])
-        compact_rows = compact_blends(
-            tile, is_compact[profile_indices], self._stages.checks_compact_steps
-        )
-        # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
-        values, dimension = tile.rows.ravel().data, tile.rows.shape[2]
-        is_filled = tile.support > 0
-        support, support_stop = _convert_support(tile.support[is_filled]), 0
-        blends, round_number = [], self._record.round
-        for site_id, options, classes, compact_prototypes, holder_bucket, start in zip(
-            site_ids,
-            map(all_options.__getitem__, profile_indices.tolist()),
-            map(_list_classes, (is_filled @ CLASS_BITS).tolist()),
-            compact_rows,
-            tile.holder_buckets.tolist(),
-            range(0, len(values), CLASS_COUNT * dimension),
-            strict=True,
-        ):
-            has_model, held_key, bucket, room_type_digest = options
-            support_start, support_stop = support_stop, support_stop + len(classes)
-            deviations = self._get_deviations() if has_model and classes else None
-            key = self._deviations_key if deviations and held_key is not None else ""
-            if key and held_key == key and not self._renews_deviations(site_id):
-                deviations = None
-            stop = start + len(classes) * dimension
-            blend = Blend(
-                site_id=site_id,
-                round=round_number,
+        digests = {"": 0}
+        options = np.array([self._get_options(profile, digests) for profile in profiles])
+        has_model, is_compact, holds_deviations, buckets, digest_indices = options[
+            profile_indices
+        ].T
+        has_classes = (tile.support > 0).any(axis=1)
+        has_deviations = has_model & has_classes
+        deviations = self._get_deviations() if has_deviations.any() else None
+        has_deviations &= deviations is not None
+        has_key = has_deviations & is_compact
+        holders = np.flatnonzero(has_key & holds_deviations)
+        has_deviations[holders] = self._mark_renewals(site_ids[holders])
+        has_other_types = (digest_indices > 0) & has_classes & (tile.holder_buckets != buckets)
+        columns = has_model, has_deviations, has_key, has_other_types, digest_indices
+        shape, digest_values = (2, 2, 2, 2, len(digests)), list(digests)
+        codes, indices = np.unique(np.ravel_multi_index(columns, shape), return_inverse=True)
+        shared_fields = [
+            SharedFields(
+                round=self._record.round,
                 space=self._name,
                 input_digest=self._input_digest,
-                classes=classes,
-                prototypes=b"" if compact_prototypes else values[start:stop].tobytes(),
-                support=support[support_start:support_stop],
-                settings_digest=self._settings_digest if has_model else "",
-                fleet_deviations=deviations,
-                compact_prototypes=compact_prototypes,
-                deviations_key=key,
-                room_type_digest=room_type_digest,
-                has_other_room_types=bool(room_type_digest and classes) and holder_bucket != bucket,
+                settings_digest=self._settings_digest if model_flag else "",
+                fleet_deviations=deviations if deviations_flag else None,
+                deviations_key=self._deviations_key if key_flag else "",
+                room_type_digest=digest_values[digest_index],
+                has_other_room_types=bool(other_types_flag),
             )
-            blends.append(blend)
-        return blends
+            for model_flag, deviations_flag, key_flag, other_types_flag, digest_index in zip(
+                *np.unravel_index(codes, shape), strict=True
+            )
+        ]
+        return self._encoder.encode_tile(site_ids, tile, is_compact, Column(indices, shared_fields))
 
-    def _get_options(self, profile: Profile) -> _Options:
-        held_key = profile.deviations_key if self._stages.compacts_blends else None
-        room_type = profile.room_type if profile.is_peers_only else None
-        return _Options(profile.is_peers_only, held_key, *self._describe_room_type(room_type))
+    def _get_options(self, profile: Profile, digests: dict[str, int]) -> _Options:
+        """Add the room type digest of `profile` to `digests`, if it is new."""
+        has_model, held_key = profile.is_peers_only, profile.deviations_key
+        is_compact = held_key is not None and self._stages.compacts_blends
+        bucket, digest = self._describe_room_type(profile.room_type if has_model else None)
+        holds_deviations = has_model and bool(held_key) and held_key == self._deviations_key
+        digest_index = digests.setdefault(digest, len(digests))
+        return _Options(has_model, is_compact, holds_deviations, bucket, digest_index)
 
-    def _renews_deviations(self, site_id: str) -> bool:
+    def _mark_renewals(self, site_ids: NDArray[np.bytes_]) -> NDArray[np.bool_]:
         """Refreshes are staggered over rounds, but a withdrawal invalidates every site's copy."""
-        turn = (self._record.round + zlib.crc32(site_id.encode())) % _DEVIATIONS_INTERVAL_ROUNDS
-        return turn == 0 or self._record.round == self._record.first_valid_round
+        checksums = np.fromiter(map(zlib.crc32, site_ids.tolist()), np.int64, len(site_ids))
+        turns = (self._record.round + checksums) % _DEVIATIONS_INTERVAL_ROUNDS
+        return np.asarray((turns == 0) | (self._record.round == self._record.first_valid_round))
 
 
 @dataclass(frozen=True, eq=False)
@@ -209,24 +202,15 @@ class BlendTile:
     def create_blender(self) -> Blender:
         return self.space.strategy.create_blender(self._build_recipients(), self._cell)
 
-    def compute_blends(self) -> list[Blend]:
+    def encode_blends(self) -> EncodedBlends:
         """Return the blends of `site_ids` in their order, computed on the calling thread."""
         recipients = self._build_recipients()
         tile = self.space.strategy.create_blender(recipients, self._cell).compute_tile()
-        return self.space.build_blends(self.site_ids, recipients.table, tile)
+        return self.space.encode_blends(self._site_ids, recipients.table, tile)
 
-
-def _convert_support(values: Floats) -> tuple[float, ...]:
-    """Return `values` as a tuple. Results of `round_support` need no new float objects."""
-    indices = values.view(np.int64) >> _ROUNDED_SHIFT
-    if (indices << _ROUNDED_SHIFT).tobytes() == values.tobytes():
-        return tuple(_ROUNDED_FLOATS[indices].tolist())
-    return tuple(values.tolist())
-
-
-@functools.lru_cache(4096)
-def _list_classes(class_mask: int) -> tuple[int, ...]:
-    return tuple(label for label in range(CLASS_COUNT) if class_mask >> label & 1)
+    def compute_blends(self) -> list[Blend]:
+        """Like `encode_blends`, as objects."""
+        return self.encode_blends().decode_blends()
 
 
 def _compute_settings_digest(record: RoundRecord) -> str:

@@ -6,7 +6,9 @@ A reader uses only the positions that a `BoardStatus` has announced, so the proc
 """
 
 import functools
+import itertools
 import mmap
+import operator
 import os
 import weakref
 from collections.abc import Sequence
@@ -17,6 +19,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from protoblend.protocol.blends import Blend, FleetDeviations, decode_blend
+from protoblend.protocol.encoded_blends import EncodedBlends
 from protoblend.rounds.board_file import BoardFile
 
 Rows = NDArray[np.intp]
@@ -27,9 +30,6 @@ Entries = NDArray[np.int64]
 _ROW, _OFFSET, _SIZE, _SPLIT, _DEVIATIONS_OFFSET, _DEVIATIONS_SIZE = _COLUMNS = range(6)
 _INTEGER_SIZE_BYTES = 8
 _CACHED_DEVIATIONS_COUNT = 64
-# Stands for the fleet deviations while a blend is encoded. No site knows it, so no blend has it.
-_PLACEHOLDER = os.urandom(16)
-_RAW_PLACEHOLDER = msgspec.Raw(_PLACEHOLDER)
 
 
 class BoardStatus(msgspec.Struct, frozen=True):
@@ -128,28 +128,23 @@ class Board(BoardReader):
         self._site_ids[:] = site_ids
         self._deviations: dict[FleetDeviations, tuple[int, int]] = {}
 
-    def write_blends(self, blends: Sequence[Blend], rows: Rows | None = None) -> Entries:
+    def write_blends(self, blends: Sequence[Blend]) -> Entries:
+        """Like `write_tile`, for blends of any spaces."""
+        entries = [np.empty((0, len(_COLUMNS)), np.int64)]
+        for _, group in itertools.groupby(blends, operator.attrgetter("fleet_deviations")):
+            part = list(group)
+            rows = self.find_rows([blend.site_id for blend in part])
+            entries.append(self.write_tile(EncodedBlends.encode_blends(part), rows))
+        return np.concatenate(entries)
+
+    def write_tile(self, blends: EncodedBlends, rows: Rows) -> Entries:
         """Return the argument of `publish_entries`. Thread-safe. Raises `OSError`."""
-        parts, fields = list[bytes | memoryview](), list[int]()
-        encode, deviations, location = msgspec.msgpack.Encoder().encode, None, (0, 0)
-        for blend in blends:
-            if blend.fleet_deviations is None:
-                parts.append(content := encode(blend))
-                fields += len(content), 0, 0, 0
-                continue
-            if blend.fleet_deviations is not deviations:
-                location = self._write_deviations(deviations := blend.fleet_deviations)
-            view = memoryview(content := encode(replace(blend, fleet_deviations=_RAW_PLACEHOLDER)))
-            split = content.index(_PLACEHOLDER, len(blend.prototypes))
-            parts += view[:split], view[split + len(_PLACEHOLDER) :]
-            fields += len(content) - len(_PLACEHOLDER), split, *location
-        entries = np.empty((len(blends), len(_COLUMNS)), np.int64)
-        entries[:, _SIZE:] = np.reshape(fields, (-1, len(_COLUMNS) - _SIZE))
-        sizes = entries[:, _SIZE]
-        entries[:, _OFFSET] = self.file.append_parts(parts) + sizes.cumsum() - sizes
-        entries[:, _ROW] = (
-            self.find_rows([blend.site_id for blend in blends]) if rows is None else rows
-        )
+        entries, sizes = np.zeros((len(rows), len(_COLUMNS)), np.int64), blends.sizes
+        entries[:, _ROW], entries[:, _SIZE], entries[:, _SPLIT] = rows, sizes, blends.splits
+        entries[:, _OFFSET] = self.file.append_parts([blends.content]) + sizes.cumsum() - sizes
+        if blends.deviations is not None:
+            location = self._write_deviations(blends.deviations)
+            entries[blends.splits > 0, _DEVIATIONS_OFFSET:] = location
         return entries
 
     def publish_entries(self, entries: Entries) -> None:

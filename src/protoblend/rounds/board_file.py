@@ -13,7 +13,6 @@ from protoblend.runtime.memory import create_memory_file
 
 # Not `fallocate`, which need not touch the pages.
 _ZEROS_SIZE_BYTES = 1 << 20
-_MAX_PART_COUNT = os.sysconf("SC_IOV_MAX")
 
 
 class BoardFile:
@@ -50,9 +49,7 @@ class BoardFile:
 
     def append_parts(self, parts: Sequence[bytes | memoryview]) -> int:
         """Write `parts` consecutively, and return the offset of the first."""
-        first_offset = offset = self.allocate_range(size_bytes := sum(map(len, parts)))
-        for start in range(0, len(parts), _MAX_PART_COUNT):
-            offset += os.pwritev(self.descriptor, parts[start : start + _MAX_PART_COUNT], offset)
-        if offset - first_offset != size_bytes:
+        offset = self.allocate_range(size_bytes := sum(map(len, parts)))
+        if os.pwritev(self.descriptor, parts, offset) != size_bytes:
             raise OSError(f"no memory is left for {size_bytes} bytes of blends")
-        return first_offset
+        return offset

@@ -339,4 +339,4 @@ class RoundJob:
 
 
 def _write_tile(board: Board, tile: BlendTile) -> Entries:
-    return board.write_blends(tile.compute_blends(), tile.rows)
+    return board.write_tile(tile.encode_blends(), tile.rows)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from protoblend.control.state.commands import ChangeSites, IssueTokens, TokenRecord
 from protoblend.control.state.snapshots import decode_state, encode_state
 from protoblend.protocol.blends import Blend
+from protoblend.protocol.encoded_blends import EncodedBlends
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest
@@ -109,16 +110,17 @@ class ComputeNode:
             return [
                 SimpleNamespace(
                     rows=np.array([rows[site_id] for site_id in tile]),
-                    compute_blends=functools.partial(compute_blends, tile),
+                    encode_blends=functools.partial(encode_blends, tile),
                 )
                 for tile in tiles
             ]
 
-        def compute_blends(tile):
+        def encode_blends(tile):
             if self.errors:
                 raise self.errors.pop()
             self.tiles.append(tile)
-            return [Blend(site_id, record.round, "", input_digest, (), b"", ()) for site_id in tile]
+            fields = record.round, "", input_digest, (), b"", ()
+            return EncodedBlends.encode_blends([Blend(site_id, *fields) for site_id in tile])
 
         return SimpleNamespace(plan_tiles=plan_tiles)
 

@@ -7,6 +7,7 @@ The layout of the levels depends on the CPU, and never changes a product:
 | INT16_LAYOUT | Two | |
 | BYTE_LAYOUT | Four | Levels that fit in int8, and AVX-512 VNNI |
 | NARROW_LAYOUT | Four | Narrow levels, and AVX2 |
+| AMX_LAYOUT | Four | Levels that fit in int8, and AMX: see `amx` |
 
 Narrow levels are summed in the two int16 halves of a word. They are at most MAX_NARROW_LEVEL, and
 those of each half of a row have a norm of at most MAX_HALF_NORM. So a half's sum fits in int16 by
@@ -38,12 +39,12 @@ from protoblend.aggregation.native.simd import (
 BLOCK_ROW_COUNT = 6
 BLOCK_PANEL_COUNT = 4
 LEVEL_STEP = 2 * LANE_COUNT
-INT16_LAYOUT, BYTE_LAYOUT, NARROW_LAYOUT = range(3)
+INT16_LAYOUT, BYTE_LAYOUT, NARROW_LAYOUT, AMX_LAYOUT = range(4)
 # `vpmaddubsw` saturates unless twice the product of an offset level and a level fits in int16.
 MAX_NARROW_LEVEL = 90
 MAX_HALF_NORM = 181
 # By layout. The CPU multiplies unsigned by signed bytes, so a panel stores each level plus this.
-LEVEL_OFFSETS = (0, 128, MAX_NARROW_LEVEL)
+LEVEL_OFFSETS = (0, 128, MAX_NARROW_LEVEL, 0)
 _BYTE_FEATURES = {"+avx512bw", "+avx512vnni"}
 
 

@@ -104,6 +104,17 @@ def get_address(array: NDArray[Any]) -> int:
 
 
 @define_intrinsic
+def copy_bytes(typing_context: Any, target: Any, source: Any, size_bytes: Any) -> Any:
+    """Copy `size_bytes` between the addresses `source` and `target`, which must not overlap."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointers = [builder.inttoptr(address, INT8.as_pointer()) for address in arguments[:2]]
+        cgutils.raw_memcpy(builder, *pointers, arguments[2], 1)
+
+    return types.void(types.int64, types.int64, types.int64), generate
+
+
+@define_intrinsic
 def prefetch_line(typing_context: Any, address: Any) -> Any:
     """Start loading the cache line at `address` into the L2 cache. Any address is allowed."""
 
@@ -202,6 +213,18 @@ def sum_lanes(typing_context: Any, lanes: Any) -> Any:
         return emit_sum(builder, arguments[0])
 
     return types.float64(_LANES), generate
+
+
+@define_intrinsic
+def are_lanes_equal(typing_context: Any, lanes: Any, value: Any) -> Any:
+    """Return whether each of `lanes` equals the float64 `value`."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        values = emit_broadcast(builder, arguments[1], LANE_COUNT)
+        flags = builder.bitcast(builder.fcmp_ordered("==", arguments[0], values), INT16)
+        return builder.icmp_signed("==", flags, INT16(-1))
+
+    return types.boolean(_LANES, types.float64), generate
 
 
 def _load_vector(context: Any, builder: Any, array_type: Any, array: Any, index: Any) -> Any:

@@ -7,10 +7,13 @@ distance, then the index. Keys are unique, and they order by distance with ties 
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.native.amx import AMX_BLOCK_SIZE, multiply_amx
 from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
 from protoblend.aggregation.native.products import (
+    AMX_LAYOUT,
     BLOCK_PANEL_COUNT,
     BLOCK_ROW_COUNT,
     multiply_block,
@@ -18,6 +21,7 @@ from protoblend.aggregation.native.products import (
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
+    are_lanes_equal,
     count_trailing_zeros,
     fill_lanes,
     get_address,
@@ -25,13 +29,13 @@ from protoblend.aggregation.native.simd import (
     prefetch_line,
     prefetch_row,
     store_keys,
-    store_lanes,
 )
 from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, PeerParameters, pool_distance
 from protoblend.aggregation.quantization import (
     Queries,
     SiteRows,
+    Words,
     allocate_queries,
     quantize_queries,
 )
@@ -41,23 +45,33 @@ SITE_BIT_COUNT = 24
 SITE_MASK = (1 << SITE_BIT_COUNT) - 1
 # The key of a site itself, of padding and of a peer with no shared class. Its distance is infinite.
 NO_PEER_KEY = 0x7FF << 52
-# The sums of a tile against this many groups stay in the L2 cache.
-_CHUNK_GROUP_COUNT = 16
-_CHUNK_SIZE = _CHUNK_GROUP_COUNT * LANE_COUNT
-_PREFETCH_SIZE_BYTES = 1024
+# A chunk is BLOCK_PANEL_COUNT groups of peers. Its products with all queries stay in the L2 cache.
+_CHUNK_SIZE = BLOCK_PANEL_COUNT * LANE_COUNT
+_PREFETCH_PARTS_PER_PANEL = 8
+# One row of a query. `product_index` is the flat index of its first product in a chunk.
+_ROW_DTYPE = np.dtype(
+    [("double_scale", "f8"), ("squared_norm", "f8"), ("reliability", "f8"), ("product_index", "i8")]
+)
 # Bounds the memory of a part's keys.
 _MAX_DOUBLED_PART_PEER_COUNT = 8192
 
 
 class _Workspace(NamedTuple):
     queries: Queries
-    # `[query]`: the sum of its reliabilities.
-    own_evidence: Floats
-    # `[query]` and `[query, k]`: the rows that each query holds.
-    label_counts: Integers
-    labels: Integers
-    # `[query, peer]`: the weighted sums of `pool_distance` for one chunk of peers.
-    sums: Floats
+    # `[query]`: 1 over the sum of its reliabilities, and a bit for each of its rows.
+    inverse_evidence: Floats
+    query_masks: Integers
+    # `[query, row]` of _ROW_DTYPE.
+    query_rows: NDArray[np.void]
+    # `[row of any query, _CHUNK_SIZE]`
+    products: Words
+    # `[group of the chunk]`: a bit for each row that has a panel.
+    group_masks: Integers
+    # `[group of the chunk, row]`: the flat index of the panel's first lane, and its column in
+    # `products`.
+    panel_indices: Integers
+    # The addresses of the next chunk's panels.
+    next_addresses: Integers
     nearest_keys: Integers
 
 
@@ -75,12 +89,16 @@ def compare_rows(
     """Query q is site `own_sites[q]` of `panels.rows`, and not its own peer, unless that is -1."""
     query_count = len(own_sites)
     keys = allocate_aligned((query_count, panels.group_sites.size), np.int64)
+    row_count = np.count_nonzero(queries.addresses) + AMX_BLOCK_SIZE
     workspace = _Workspace(
         allocate_queries(query_count, panels.rows.quantizer),
         np.empty(query_count),
-        np.empty(query_count, np.int64),
-        np.empty((query_count, ROW_COUNT), np.int64),
-        allocate_aligned((query_count, _CHUNK_SIZE), np.float64),
+        np.zeros(query_count, np.int64),
+        allocate_aligned((query_count, ROW_COUNT), _ROW_DTYPE),
+        allocate_aligned((int(row_count), _CHUNK_SIZE), np.int32),
+        np.empty(BLOCK_PANEL_COUNT, np.int64),
+        np.empty((BLOCK_PANEL_COUNT, ROW_COUNT, 2), np.int64),
+        np.empty(BLOCK_PANEL_COUNT * ROW_COUNT, np.int64),
         np.full((query_count, BANDWIDTH_RANK), NO_PEER_KEY),
     )
     _compute_keys(
@@ -132,45 +150,39 @@ def _compute_keys(
     reliabilities: Floats,
     sites: Integers,
     parameters: PeerParameters,
-    workspace: _Workspace,
+    work: _Workspace,
     keys: Integers,
 ) -> None:
-    queries, own_evidence, label_counts, labels, sums, nearest_keys = workspace
-    quantize_queries(queries, addresses, sites, panels.rows)
-    for query in range(len(sites)):
-        own_evidence[query], label_counts[query] = 0.0, 0
-        for label in range(ROW_COUNT):
-            reliability = reliabilities[query, label]
-            own_evidence[query] += reliability
-            labels[query, label_counts[query]] = label
-            label_counts[query] += reliability > 0
-        for column in range(_CHUNK_SIZE):
-            sums[query, column] = 0.0
-    group_count = len(panels.group_sites)
-    for first_group in range(0, group_count, _CHUNK_GROUP_COUNT):
-        stop_group = min(first_group + _CHUNK_GROUP_COUNT, group_count)
-        for label in range(ROW_COUNT):
-            _add_class(panels, queries, reliabilities, label, first_group, stop_group, sums)
+    quantize_queries(work.queries, addresses, sites, panels.rows)
+    _describe_queries(reliabilities, work)
+    group_count, part_size = len(panels.group_sites), panels.values.strides[0]
+    part_size //= _PREFETCH_PARTS_PER_PANEL
+    for first_group in range(0, group_count, BLOCK_PANEL_COUNT):
+        stop_group = min(first_group + BLOCK_PANEL_COUNT, group_count)
+        part_count = _multiply_chunk(panels, first_group, stop_group, work)
+        part_count *= _PREFETCH_PARTS_PER_PANEL
         for query in range(len(sites)):
-            query_keys, query_labels = keys[query], labels[query, : label_counts[query]]
-            nearest, own_reliabilities = nearest_keys[query], reliabilities[query]
-            inverse_evidence, own_site = 1.0 / own_evidence[query], sites[query]
+            part = query
+            while part < part_count:
+                panel, offset = divmod(part, _PREFETCH_PARTS_PER_PANEL)
+                prefetch_row(work.next_addresses[panel] + offset * part_size, part_size // 4)
+                part += len(sites)
+            query_keys, nearest = keys[query], work.nearest_keys[query]
             for group in range(first_group, stop_group):
-                column, evidence = group * LANE_COUNT, fill_lanes(0.0)
+                column = group * LANE_COUNT
                 # The next query's keys are a whole row away, which the CPU does not predict.
-                address = get_address(query_keys) + keys.strides[0] + column * keys.itemsize
+                address = get_address(query_keys) + 2 * keys.strides[0] + column * keys.itemsize
                 prefetch_line(address)
                 prefetch_line(address + LANE_COUNT // 2 * keys.itemsize)
-                for label in query_labels:
-                    weights = load_lanes(panels.weights, (group * ROW_COUNT + label) * LANE_COUNT)
-                    evidence = evidence + weights * own_reliabilities[np.uint64(label)]
-                index = query * _CHUNK_SIZE + (group - first_group) * LANE_COUNT
-                distances = pool_distance(
-                    load_lanes(sums, index), evidence, inverse_evidence, parameters
-                )
-                store_lanes(sums, index, fill_lanes(0.0))
+                total, evidence = _pool_rows(panels, query, group, group - first_group, work)
+                inverse = work.inverse_evidence[query]
+                # Sites that share only the mean have an evidence of 1, which needs no division.
+                if are_lanes_equal(evidence, 1.0):
+                    distances = pool_distance(total, 1.0, inverse, parameters)
+                else:
+                    distances = pool_distance(total, evidence, inverse, parameters)
                 # Rounding can leave the distance between near-identical sites below zero.
-                rule = SITE_MASK, own_site, NO_PEER_KEY, nearest[-1]
+                rule = SITE_MASK, sites[query], NO_PEER_KEY, nearest[BANDWIDTH_RANK - 1]
                 lanes = store_keys(
                     query_keys, column, distances, evidence, panels.group_sites, rule
                 )
@@ -178,42 +190,72 @@ def _compute_keys(
 
 
 @compile_subroutine
-def _add_class(
-    panels: Panels,
-    queries: Queries,
-    reliabilities: Floats,
-    label: int,
-    first_group: int,
-    stop_group: int,
-    sums: Floats,
-) -> None:
-    """Add one class's terms to `sums`, for the queries and groups that hold the class."""
-    row_count, members = queries.row_counts[label], queries.members[label]
-    row_scales, row_norms = queries.scales[label], queries.squared_norms[label]
-    stop_panel = panels.offsets[label, stop_group]
-    for first_panel in range(panels.offsets[label, first_group], stop_panel, BLOCK_PANEL_COUNT):
-        block = panels.values[first_panel : min(first_panel + BLOCK_PANEL_COUNT, stop_panel)]
-        groups = panels.groups[first_panel:]
-        size_bytes = len(block) * block.strides[0]
-        next_address = get_address(block) + size_bytes
-        for first_row in range(0, row_count, BLOCK_ROW_COUNT):
-            # Each of the first products loads one part of the next block.
-            first_byte = first_row // BLOCK_ROW_COUNT * _PREFETCH_SIZE_BYTES
-            if first_byte < size_bytes:
-                prefetch_row(next_address + first_byte, _PREFETCH_SIZE_BYTES // 4)
-            rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
-            multiply_block(rows, biases, block, queries.products, panels.rows.quantizer.layout)
-            for offset in range(len(block)):
-                panel_index, group = (first_panel + offset) * LANE_COUNT, groups[offset]
-                scales = load_lanes(panels.scales, panel_index)
-                squared_norms = load_lanes(panels.squared_norms, panel_index)
-                weights = load_lanes(panels.weights, (group * ROW_COUNT + label) * LANE_COUNT)
-                for row in range(first_row, min(first_row + BLOCK_ROW_COUNT, row_count)):
-                    query = members[np.uint64(row)]
-                    block_index = (row - first_row) * BLOCK_PANEL_COUNT + offset
-                    products = load_lanes(queries.products, block_index * LANE_COUNT)
-                    cross_terms = scales * (2.0 * row_scales[np.uint64(row)]) * products
-                    norms = squared_norms + row_norms[np.uint64(row)]
-                    terms = weights * reliabilities[np.uint64(query), label] * (norms - cross_terms)
-                    index = query * _CHUNK_SIZE + (group - first_group) * LANE_COUNT
-                    store_lanes(sums, index, load_lanes(sums, index) + terms)
+def _describe_queries(reliabilities: Floats, work: _Workspace) -> None:
+    queries, product_index = work.queries, 0
+    for query in range(len(reliabilities)):
+        evidence = 0.0
+        for label in range(ROW_COUNT):
+            evidence += reliabilities[query, label]
+        work.inverse_evidence[query] = 1.0 / evidence
+    for label in range(ROW_COUNT):
+        for row in range(queries.row_counts[label]):
+            query = queries.members[label, row]
+            work.query_masks[query] |= 1 << label
+            record = work.query_rows[query, label]
+            record["double_scale"] = 2.0 * queries.scales[label, row]
+            record["squared_norm"] = queries.squared_norms[label, row]
+            record["reliability"] = reliabilities[query, label]
+            record["product_index"] = product_index
+            product_index += _CHUNK_SIZE
+
+
+@compile_subroutine
+def _multiply_chunk(panels: Panels, first_group: int, stop_group: int, work: _Workspace) -> int:
+    """Fill the fields of `work` that describe a chunk. Return the number of `next_addresses`."""
+    queries, layout = work.queries, panels.rows.quantizer.layout
+    next_stop_group = min(stop_group + BLOCK_PANEL_COUNT, len(panels.group_sites))
+    work.group_masks[:] = first_row = next_count = 0
+    for label in range(ROW_COUNT):
+        row_count, offsets = queries.row_counts[label], panels.offsets[label]
+        if row_count == 0:
+            continue
+        first_panel, stop_panel = offsets[first_group], offsets[stop_group]
+        for panel in range(first_panel, stop_panel):
+            position = panels.groups[panel] - first_group
+            work.group_masks[position] |= 1 << label
+            work.panel_indices[position, label, 0] = panel * LANE_COUNT
+            work.panel_indices[position, label, 1] = (panel - first_panel) * LANE_COUNT
+        for panel in range(stop_panel, offsets[next_stop_group]):
+            work.next_addresses[next_count] = get_address(panels.values[panel])
+            next_count += 1
+        # A product's last block overwrites the first rows of later labels, which follow.
+        block, products = panels.values[first_panel:stop_panel], work.products[first_row:]
+        first_row += row_count
+        if len(block) and layout == AMX_LAYOUT:
+            multiply_amx(queries.values[label, :row_count], block, products)
+        elif len(block):
+            for row in range(0, row_count, BLOCK_ROW_COUNT):
+                rows, biases = queries.values[label, row:], queries.biases[label, row:]
+                multiply_block(rows, biases, block, products[row:], layout)
+    return next_count
+
+
+@compile_inline
+def _pool_rows(
+    panels: Panels, query: int, group: int, position: int, work: _Workspace
+) -> tuple[float, float]:
+    """Return the lanes of both sums of `pool_distance`. `group` is at `position` in the chunk."""
+    total = evidence = fill_lanes(0.0)
+    labels = work.query_masks[query] & work.group_masks[position]
+    while labels != 0:
+        label = count_trailing_zeros(labels)
+        row = work.query_rows[np.uint64(query), np.uint64(label)]
+        indices = work.panel_indices[np.uint64(position), np.uint64(label)]
+        products = load_lanes(work.products, row["product_index"] + indices[1])
+        cross_terms = load_lanes(panels.scales, indices[0]) * row["double_scale"] * products
+        norms = load_lanes(panels.squared_norms, indices[0]) + row["squared_norm"]
+        weights = load_lanes(panels.weights, (group * ROW_COUNT + label) * LANE_COUNT)
+        weights = weights * row["reliability"]
+        total, evidence = total + weights * (norms - cross_terms), evidence + weights
+        labels &= labels - 1
+    return total, evidence
