@@ -4,10 +4,10 @@
     python -m benchmarks.fleet_load --cores-per-node 4 --sites 400000 --fault pause
     python -m benchmarks.fleet_load --cores-per-node 4 --sites 20000 --interval 40 --mode new
 
-It needs a C++20 compiler and the headers of OpenSSL 3, or of BoringSSL with its paths in CXXFLAGS,
-which a restart of a large fleet needs. Uploads are open-loop, and a latency counts from the
-scheduled upload or close, through every refusal, timeout and retry. The exit status is 1 on a
-violation. journal/load-driver.md describes the traffic and the checks.
+It needs a C++20 compiler and the headers of zlib and of OpenSSL 3, or of BoringSSL with its paths
+in CXXFLAGS, which a restart of a large fleet needs. A latency counts from the scheduled upload or
+close, through every refusal, timeout and retry. The exit status is 1 on a violation.
+journal/load-driver.md describes the traffic and the checks.
 
 On separate machines, give each a copy of a new cluster's directory as --cluster, an --output
 directory and the same other arguments. Run --node on each node's machine, and then --site-range
@@ -22,6 +22,7 @@ import math
 import resource
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import uvloop
@@ -67,7 +68,7 @@ def add_traffic_arguments(add):
     add(
         "--overlap-seconds",
         type=float,
-        default=0,
+        default=60,
         help="of the next round's uploads, while the last round's blends are outstanding",
     )
     add("--changed-fraction", type=float, default=0.03, help="of a fleet's later uploads")
@@ -76,11 +77,25 @@ def add_traffic_arguments(add):
     add("--cohorts", type=int, default=20, help="rounded up to a multiple of 20")
     add(
         "--client",
-        choices=["documented", "0.3.1", "plain"],
-        default="0.3.1",
-        help="`0.3.1` ignores expected_blend_seconds; `plain` has 3 s timeouts, retries after 1 s, "
-        "and neither hedges nor watches",
+        choices=["0.4.0", "plain"],
+        default="0.4.0",
+        help="an agent of that release; `plain` has 3 s timeouts, retries after 1 s, neither "
+        "hedges nor watches, and sends no joins, definitions or deltas",
     )
+    add(
+        "--schedule",
+        choices=["agent", "window"],
+        default="agent",
+        help="of uploads after a site's first: `agent` is a random time in the first half of the "
+        "round, after the blend; busy sites and plain clients always use the window",
+    )
+    add(
+        "--start-fraction",
+        type=float,
+        default=1,
+        help="of the agents start in the first round, and so ask for a blend and a definition",
+    )
+    add("--join-fraction", type=float, default=0.01, help="of the sites start with a join token")
     add("--tls-group", default="X25519", help="the driver's key share")
     add("--blend-timeout", type=float, default=180, help="seconds after the last close")
     add("--seed", type=int, default=0)
@@ -93,9 +108,10 @@ def add_fault_arguments(add):
         choices=FAULTS,
         default=[],
         help="one for each successive close: pause or kill the etcd leader's node, kill all nodes "
-        "and start them 5 s later, or drop the connections of 37.5%% of the sites",
+        "and start them again, or drop the connections of 37.5%% of the sites",
     )
     add("--fault-round", type=int, default=1, help="the round whose close has the first, from 1")
+    add("--outage-seconds", type=float, default=5, help="from the kill to the start of a restart")
     add("--fault-seconds", type=float, default=math.inf, help="of a pause or a kill")
 
 
@@ -176,9 +192,12 @@ async def run_test(arguments, local, directory, node_ports=None):
                     await site_run.finish_sites()
         if arguments.site_range:
             return None
+        start_time = time.monotonic()
         report = Report(arguments, local.node_names, arguments.report or [directory])
         report.print_figures()
+        sys.stdout.flush()
         await report.check_answers(admin)
+        print(f"reported and checked in {time.monotonic() - start_time:.0f} s", flush=True)
         return report
 
 

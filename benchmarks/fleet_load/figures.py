@@ -28,10 +28,12 @@ def get_first_receipts(output, round_number):
     return receipts[np.unique(keys, return_index=True)[1]]
 
 
-def compute_receipt_latencies(output, round_number):
+def compute_receipt_latencies(output, round_number, max_due_time=np.inf):
     """Return the seconds from each upload's scheduled time to its receipt."""
     receipts = get_first_receipts(output, round_number)
-    missing_count = len(output.select_records(Kind.UPLOAD, round_number)) - len(receipts)
+    receipts = receipts[receipts["due_time"] <= max_due_time]
+    due_times = output.select_records(Kind.UPLOAD, round_number)["due_time"]
+    missing_count = np.count_nonzero(due_times <= max_due_time) - len(receipts)
     return np.append(receipts["time"] - receipts["due_time"], np.full(missing_count, np.inf))
 
 
@@ -54,6 +56,8 @@ def print_round(output, round_number, site_count, restart_time):
     print(f"  close to blend: {format_latencies(times - close_time)}")
     if restart_time:
         print(f"  nodes' start to blend: {format_latencies(times - restart_time)}")
+    latencies = compute_receipt_latencies(output, round_number + 1, times.max(initial=0))
+    print(f"  {len(latencies):,} uploads during delivery: {format_latencies(latencies)}")
     ticks = output.select_records(Kind.TICK)
     ticks = ticks[(ticks["time"] >= close_time) & (ticks["due_time"] <= times.max(initial=0))]
     print(f"  driver lag meanwhile: {format_latencies(ticks['time'] - ticks['due_time'])}")
@@ -73,12 +77,8 @@ def print_upload_rate(output, round_number, window_seconds):
 
 def print_traffic(output):
     counters, ticks = output.counters, output.select_records(Kind.TICK)
-    for group in ("request", "replay", "failure"):
-        print(f"{group}s: {format_counts(counters[group])}")
-    print(
-        f"hedges {counters['hedge'].total():,}, watches {counters['watch'].total():,}, "
-        f"TLS handshakes: {format_counts(counters['handshake'])}"
-    )
+    for group in ("request", "connection", "handshake", "hedge", "delta", "replay", "failure"):
+        print(f"{group}s: {format_counts(+counters[group])}")
     # Each process has the same number of ticks in a second.
     seconds = (ticks["due_time"] - ticks["due_time"].min()).astype(int)
     tick_counts = np.bincount(seconds)

@@ -17,7 +17,6 @@ from protoblend.protocol.errors import UnavailableError
 FAULTS = "none", "pause", "kill", "restart", "reconnect"
 # Before the node has delivered any blend.
 _FAULT_DELAY_SECONDS = 0.02
-_OUTAGE_SECONDS = 5
 _ROUND_POLL_SECONDS = 0.2
 
 
@@ -103,8 +102,8 @@ class NodeHost:
         return names
 
     async def _end_fault(self, fault, names):
-        is_restart = fault == "restart"
-        await asyncio.sleep(_OUTAGE_SECONDS if is_restart else self._arguments.fault_seconds)
+        arguments, is_restart = self._arguments, fault == "restart"
+        await asyncio.sleep(arguments.outage_seconds if is_restart else arguments.fault_seconds)
         for name in names:
             if fault == "pause":
                 self._signal_node(name, signal.SIGCONT)

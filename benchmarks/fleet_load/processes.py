@@ -18,6 +18,8 @@ _MAX_CONNECTIONS_PER_SITE = 4
 # On the loopback interface, each process has its own source address, and so all ports.
 _MAX_CONNECTIONS_PER_PROCESS = 20_000
 _SPARE_DESCRIPTOR_COUNT = 32
+# `Role` in driver/site.h.
+SiteRole = enum.IntEnum("SiteRole", "ORDINARY BUSY JOINING", start=0)
 # `Kind` and `Record` in driver/recorder.h.
 Kind = enum.IntEnum("Kind", "UPLOAD RECEIPT REFUSAL BLEND CLOSE TICK HANDSHAKE FAILURE", start=0)
 RECORD_TYPE = np.dtype(
@@ -48,13 +50,13 @@ class DriverOutput:
 def build_driver(directory):
     """Compile the driver into `directory`, and return its path. CXXFLAGS can select BoringSSL."""
     source, program = Path(__file__).parent / "driver/main.cpp", directory / "driver"
-    flags = ["-std=c++20", "-O2", "-Wall", "-Wextra", *shlex.split(os.environ.get("CXXFLAGS", ""))]
-    subprocess.run(["c++", *flags, source, "-o", program, "-lssl", "-lcrypto"], check=True)
+    flags = ["-std=c++20", "-O1", "-Wall", "-Wextra", *shlex.split(os.environ.get("CXXFLAGS", ""))]
+    subprocess.run(["c++", *flags, source, "-o", program, "-lssl", "-lcrypto", "-lz"], check=True)
     return program
 
 
 class DriverProcesses:
-    """Each of `site_lines` is "INDEX SITE_ID TOKEN TEMPLATE_OFFSET IS_BUSY" and a newline."""
+    """Each of `site_lines` is "INDEX SITE_ID TOKEN TEMPLATE_OFFSET ROLE" and a newline."""
 
     def __init__(self, program, site_lines):
         self._program, self._processes = program, []
@@ -84,13 +86,16 @@ class DriverProcesses:
             self._processes.append(process)
 
     async def wait_until_finished(self):
-        async def read_lines(process):
-            while (line := await process.stdout.readline()) != b"finished\n":
+        async def read_lines(process, last_line):
+            while (line := await process.stdout.readline()) != last_line:
                 if not line:
                     raise RuntimeError(f"a driver process exited with {await process.wait()}")
                 self._lines.append(line.decode().rstrip())
 
-        await asyncio.gather(*map(read_lines, self._processes))
+        await asyncio.gather(*(read_lines(other, b"delivered\n") for other in self._processes))
+        for process in self._processes:
+            process.stdin.write(b"\n")
+        await asyncio.gather(*(read_lines(other, b"finished\n") for other in self._processes))
 
     async def stop_processes(self):
         """End the processes, finished or not, and save their lines beside their records."""

@@ -38,6 +38,7 @@ DEFECTS = {
     "altered_support": "wrong_blend",
     "second_blend_differs": "closed_round_changed",
     "withheld_blend": "late_blend",
+    "altered_definition": "wrong_definition",
     "refused_at_first": None,
 }
 # The run closes a new cluster's round 1. A lost or phantom upload makes every blend of its round
@@ -67,6 +68,16 @@ def apply_upload_defect(defect, path, request_body, status, body):
             if first_upload_times[-1] < first_upload_times[0] + REFUSAL_SECONDS:
                 return 503, b'{"code":"overloaded"}'
     return status, body
+
+
+def apply_definition_defect(defect, path, request_body, status, body):
+    if (defect, status) == ("altered_definition", 200):
+        return status, msgspec.msgpack.decode(body) | {"value": "other"}
+    return status, body
+
+
+def refuse_delta(defect, path, request_body, status, body):
+    return 409, b'{"code":"base_upload_missing"}'
 
 
 def apply_blend_defect(defect, path, request_body, status, body):
@@ -106,6 +117,11 @@ async def proxy_connection(node, context, reader, writer):
             site = re.match(r"/v1/sites/load-(\d+)", path)
             defect = dict(enumerate(DEFECTS)).get(int(site[1])) if site else None
             function = apply_upload_defect if request_body else apply_blend_defect
+            if path.endswith("/space-definition"):
+                function = apply_definition_defect
+            elif b"Protoblend-Base-Upload" in head and defect:
+                # The driver then sends the whole body, which the defects can decode.
+                function = refuse_delta
             apply_defect = functools.partial(function, defect, path, request_body)
             status, body = apply_defect(None, b"") if defect else (None, b"")
             if status is None:
@@ -135,6 +151,7 @@ async def run_behind_proxies(arguments, local, directory):
 
 def main():
     words = ["--sites=60", "--interval=10", "--replay-fraction=1", "--blend-timeout=8"]
+    words += ["--schedule=window", "--join-fraction=0"]
     arguments = parse_arguments(words + sys.argv[1:])
     with open_cluster(arguments) as local, tempfile.TemporaryDirectory() as directory:
         test = uvloop.run(run_behind_proxies(arguments, local, Path(directory)))

@@ -44,9 +44,6 @@ class Report:
                 restart_time = self._outages.get(round_number, (0, 0))[1]
                 figures.print_round(output, round_number, arguments.sites, restart_time)
                 TimeTable(output, self._nodes, round_number, restart_time).print_table(arguments)
-            if arguments.overlap_seconds:
-                latencies = figures.compute_receipt_latencies(output, self._rounds.stop)
-                print(f"the next round's receipts meanwhile: {figures.format_latencies(latencies)}")
             print("the whole run:")
             start_time = figures.get_close_time(output, self._rounds[0]) - arguments.interval
             window = start_time, output.records["time"].max()

@@ -6,16 +6,26 @@ import socket
 import time
 from urllib.parse import urlsplit
 
+import msgspec
 import numpy as np
 
 from benchmarks.fleet_load.content import ContentFile
 from benchmarks.fleet_load.node_host import sleep_until, wait_for_round
-from benchmarks.fleet_load.processes import DriverProcesses, build_driver
+from benchmarks.fleet_load.processes import DriverProcesses, SiteRole, build_driver
+from protoblend.admin.client.fleet import FleetClient
+from protoblend.protocol.joins import NewJoinToken, create_join_token
+from protoblend.protocol.site_settings import SettingsChange
+from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.simulation.load.options import SimulationOptions
 from protoblend.simulation.load.simulation import Simulation
+from protoblend.simulation.synthetic_uploads import SPACE
 
 _BUSY_FRACTION = 0.01
 _RECONNECT_FRACTION = 0.375
+# The setting that the join token gives its sites. The driver checks it in every open round.
+_JOIN_CAPACITY = 20
+# As long as an agent's definition of 420 columns.
+_DEFINITION = SpaceDefinition(SPACE, "columns", "1:" + "0" * 16 + ":" + "A" * 1120)
 # Fractions of a round. A rate's window starts after the nodes have computed the previous round.
 RATE_WINDOW = 0.4, 0.8
 
@@ -73,16 +83,39 @@ class SiteRun:
 
     async def _prepare_drivers(self, admin):
         arguments = self._arguments
-        program = build_driver(self._directory)
-        self._content_file, template_offsets = write_content(arguments, self._directory)
-        tokens = await admin.change_sites(map(format_site_id, self._indexes))
-        is_busy = np.random.default_rng(arguments.seed).random(arguments.sites) < _BUSY_FRACTION
+        start_time = time.monotonic()
+        joins_cluster = arguments.mode == "fleet" and arguments.client != "plain"
+        draws = np.random.default_rng(arguments.seed).random(arguments.sites)
+        roles = np.where(draws < _BUSY_FRACTION, SiteRole.BUSY, SiteRole.ORDINARY)
+        roles[draws > 1 - arguments.join_fraction * joins_cluster] = SiteRole.JOINING
+        (self._directory / "definition").write_bytes(msgspec.msgpack.encode(_DEFINITION))
+        program, (self._content_file, template_offsets), tokens = await asyncio.gather(
+            asyncio.to_thread(build_driver, self._directory),
+            asyncio.to_thread(write_content, arguments, self._directory),
+            self._create_tokens(admin, roles),
+        )
         lines = [
-            f"{index} {format_site_id(index)} {tokens[format_site_id(index)]} "
-            f"{template_offsets[index]} {int(is_busy[index])}\n"
-            for index in self._indexes
+            f"{index} {format_site_id(index)} {token} {template_offsets[index]} {roles[index]}\n"
+            for index, token in zip(self._indexes, tokens, strict=True)
         ]
+        print(f"prepared in {time.monotonic() - start_time:.0f} s", flush=True)
         return DriverProcesses(program, lines)
+
+    async def _create_tokens(self, admin, roles):
+        """Return each site's own token, or the join token."""
+        join_token = create_join_token()
+        indexes = [index for index in self._indexes if roles[index] != SiteRole.JOINING]
+        if join_count := len(self._indexes) - len(indexes):
+            await FleetClient(admin).add_join_token(
+                NewJoinToken(
+                    token=join_token,
+                    max_use_count=join_count,
+                    lifetime_seconds=86_400,
+                    settings=SettingsChange(capacity=_JOIN_CAPACITY),
+                )
+            )
+        tokens = await admin.change_sites(map(format_site_id, indexes))
+        return [tokens.get(format_site_id(index), join_token) for index in self._indexes]
 
     def _create_simulation(self):
         arguments = self._arguments
@@ -129,6 +162,10 @@ class SiteRun:
             "replay_fraction": arguments.replay_fraction if is_fleet else 0,
             "poll_seconds": arguments.poll_seconds,
             "client": arguments.client,
+            "schedule": arguments.schedule,
+            "start_fraction": arguments.start_fraction,
+            "join_capacity": _JOIN_CAPACITY,
+            "definition_path": self._directory / "definition",
             "connections_per_site": arguments.connections_per_site,
             "reconnect_fraction": _RECONNECT_FRACTION,
             "reconnect_rounds": ",".join(str(first_round + key) for key in reconnect_indexes),

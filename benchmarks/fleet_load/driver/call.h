@@ -1,69 +1,145 @@
-// Repeats and hedges one request until a node gives a final response: rules 6, 11 and 12.
+// Repeats and hedges one request until a node gives a final response: site/client/failover.py.
 #pragma once
 
-#include "client.h"
+#include "retry_plan.h"
+
+constexpr double MIN_HEDGE_DELAY_SECONDS = 1, MIN_SECOND_HEDGE_DELAY_SECONDS = 8;
 
 class Call : public std::enable_shared_from_this<Call> {
   public:
     // Gets every final response, because those of hedged copies must be checked too.
     using Handler = std::function<void(const Response&, bool is_first)>;
+    // Given the nodes that have an attempt in flight, ends when another attempt should start.
+    using HedgeTrigger = std::function<Task(Nodes)>;
+    // Without long polls.
     static inline size_t pending_count = 0;
 
-    static void start_call(Client& client, std::string request, Handler handler,
-                           NodeMask avoided = 0) {
-        pending_count++;
-        std::make_shared<Call>(client, std::move(request), std::move(handler))
-            ->send_attempt(avoided);
+    // The first attempt goes to another node than `avoided_node`, unless that is -1.
+    static void start_call(Client& client, Request request, Handler handler,
+                           HedgeTrigger trigger = {}, int avoided_node = -1) {
+        pending_count += request.kind != "poll";
+        auto call = std::make_shared<Call>(client, std::move(request), std::move(handler),
+                                           std::move(trigger));
+        if (avoided_node >= 0) call->plan.record_start(avoided_node);
+        call->self = call;
+        call->send_attempt();
     }
 
-    Call(Client& client, std::string request, Handler handler)
-        : client(client), request(std::move(request)), handler(std::move(handler)) {}
+    // Returns false after `timeout_seconds`. The call then goes on.
+    static Task await_call(Client& client, Request request, Handler handler,
+                           double timeout_seconds = INFINITY) {
+        Wait wait(timeout_seconds);
+        start_call(client, std::move(request),
+                   [handler, wake = wait.get_waker()](const Response& response, bool is_first) {
+                       handler(response, is_first);
+                       if (is_first) wake();
+                   });
+        co_return co_await wait;
+    }
+
+    Call(Client& client, Request request, Handler handler, HedgeTrigger trigger)
+        : client(client),
+          request(std::move(request)),
+          handler(std::move(handler)),
+          trigger(std::move(trigger)) {}
 
   private:
     Client& client;
-    std::string request;
+    Request request;
     Handler handler;
-    NodeMask active_nodes = 0;
-    int retry_count = 0;
+    HedgeTrigger trigger;
+    RetryPlan plan{client.ranking};
+    // Keeps the call until it has finished.
+    std::shared_ptr<Call> self;
+    // In the order of their starts.
+    std::vector<std::pair<int, std::shared_ptr<Attempt>>> running;
+    Task timer;
     // Only the timer with the latest number is valid.
-    int timer_number = 0;
-    bool is_finished = false;
+    int attempt_count = 0, timer_number = 0;
 
-    void set_timer(double seconds, std::function<void()> callback) {
-        loop.call_later(seconds, [self = shared_from_this(), number = ++timer_number, callback] {
-            if (!self->is_finished && self->timer_number == number) callback();
-        });
+    Nodes list_busy_nodes() const {
+        Nodes nodes;
+        for (auto& [number, attempt] : running) nodes.push_back(attempt->node);
+        return nodes;
     }
 
-    void send_attempt(NodeMask avoided) {
-        int node = client.choose_node(active_nodes, avoided);
-        if (node < 0) return;
-        counters["hedge sent"] += active_nodes != 0;
-        active_nodes |= 1u << node;
-        auto handler = std::bind_front(&Call::handle_response, shared_from_this(), node, get_time());
-        client.send_request(node, request, get_options().timeout_seconds, handler);
-        if (!client.may_hedge) return;
-        int next_node = client.choose_node(active_nodes, 0);
-        double seconds = std::popcount(active_nodes) > 1         ? 8
-                         : client.has_idle_connection(next_node) ? 1
-                                                                 : 2;
-        set_timer(seconds, [this] { send_attempt(0); });
-    }
-
-    void handle_response(int node, double start_time, const Response& response) {
-        active_nodes &= ~(1u << node);
-        if (response.code == "timeout") client.may_hedge = false;
-        if (is_retryable(response) && !client.may_hedge && active_nodes) return;
-        if (is_retryable(response)) {
-            NodeMask avoided = get_avoided_nodes(response, node);
-            return set_timer(draw_backoff_seconds(response, retry_count++),
-                             [=, this] { send_attempt(avoided); });
+    void send_attempt() {
+        int node = plan.choose_node(list_busy_nodes());
+        bool may_hedge =
+            !get_options().is_plain && !(request.kind == "upload" && client.is_uplink_slow);
+        if (node >= 0 && running.size() < (may_hedge ? MAX_PARALLEL_ATTEMPTS : 1)) {
+            counters["hedge " + std::string(request.kind)] += !running.empty();
+            plan.record_start(node);
+            Request copy = request;
+            if (plan.should_close_connection(node))
+                copy.text.insert(copy.text.find("\r\n"), "\r\nConnection: close");
+            auto handler = std::bind_front(&Call::handle_response, self, ++attempt_count);
+            running.emplace_back(attempt_count,
+                                 client.start_attempt(node, std::move(copy), handler));
         }
-        client.may_hedge |= !get_options().is_plain && get_time() < start_time + 8;
-        bool is_first = !std::exchange(is_finished, true);
-        pending_count -= is_first;
-        client.failed_nodes |= active_nodes;
-        std::string().swap(request);
-        handler(response, is_first);
+        if (!get_options().is_plain) timer = send_attempt_after(wait_for_hedge(), ++timer_number);
+    }
+
+    Task send_attempt_after(Task delay, int number) {
+        co_await delay;
+        loop.call_later(0, [self = self, number] {
+            if (self->timer_number == number) self->send_attempt();
+        });
+        co_return true;
+    }
+
+    static Task wait_for_seconds(double seconds) { co_return co_await Wait(seconds); }
+
+    Task wait_for_hedge() {
+        Nodes nodes = list_busy_nodes();
+        bool has_trigger = trigger && !nodes.empty();
+        if (!(has_trigger && client.ranking.is_connected(nodes.back()))) {
+            co_await Wait(get_hedge_delay(nodes));
+            if (!(has_trigger && running.back().second->is_sent())) co_return true;
+            client.ranking.record_connection(nodes.back());
+        }
+        co_return co_await trigger(nodes);
+    }
+
+    double get_hedge_delay(const Nodes& nodes) const {
+        const Ranking& ranking = client.ranking;
+        double usual_seconds = trigger ? 0 : client.latencies[request.kind].get_seconds(0);
+        double seconds = std::max(MIN_HEDGE_DELAY_SECONDS, 2 * usual_seconds);
+        int next_node = plan.choose_node(nodes);
+        bool needs_handshake = (next_node >= 0 && !ranking.is_connected(next_node)) ||
+                               (!nodes.empty() && !ranking.is_connected(nodes.back()));
+        if (nodes.size() > 1 || (!nodes.empty() && next_node >= 0 && ranking.is_suspect(next_node)))
+            seconds = std::max(MIN_SECOND_HEDGE_DELAY_SECONDS, nodes.size() * seconds);
+        return seconds + needs_handshake;
+    }
+
+    void handle_response(int number, const Response& response) {
+        if (!self) return is_retryable(response) ? void() : handler(response, false);
+        Nodes overtaken_nodes = list_busy_nodes();
+        auto entry = std::ranges::find(running, number, [](auto& pair) { return pair.first; });
+        overtaken_nodes.resize(entry - running.begin());
+        bool is_sent = entry->second->is_sent();
+        running.erase(entry);
+        if (request.kind == "upload" && is_sent && response.code == "timeout")
+            client.is_uplink_slow = true;
+        if (is_retryable(response)) {
+            double seconds = plan.record_failure(response);
+            // An attempt that has already been hedged needs no replacement.
+            if (overtaken_nodes.size() == running.size())
+                timer = send_attempt_after(wait_for_seconds(seconds), ++timer_number);
+            return;
+        }
+        if (request.kind == "upload") client.is_uplink_slow &= response.seconds > 8;
+        if (!trigger) client.latencies[request.kind].add_sample(response.seconds);
+        for (int node : overtaken_nodes)
+            if (node != response.node) client.ranking.record_failure(node);
+        for (auto& [other_number, attempt] : running)
+            if (attempt->is_sent()) attempt->connection.lock()->is_overtaken = true;
+            else attempt->cancel();
+        pending_count -= request.kind != "poll";
+        std::string().swap(request.text);
+        timer = Task(), timer_number++;
+        self.reset();
+        handler(response, true);
     }
 };

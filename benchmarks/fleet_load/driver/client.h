@@ -1,115 +1,104 @@
-// A site's connections, and its choice of a node: rules 10 and 11 of docs/api.md.
+// A site's connections, and single attempts on them: site/client/transport.py and `_run_attempt`.
 #pragma once
 
-#include <numeric>
-
 #include "connection.h"
+#include "coroutine.h"
+#include "ranking.h"
 
-// A set of nodes, with one bit for each.
-using NodeMask = unsigned;
 // processes.py sizes a process by this limit.
 constexpr size_t MAX_CONNECTIONS_PER_SITE = 4;
-constexpr double PLAIN_RETRY_SECONDS = 1;
+constexpr double MIN_SHED_DELAY_SECONDS = 1, WATCH_END_TIMEOUT_SECONDS = 3;
+
+struct Request {
+    // The name under which requests are counted, and their latency is estimated.
+    std::string_view kind;
+    std::string text;
+    double timeout_seconds;
+};
+
+struct Attempt {
+    int node;
+    std::weak_ptr<Connection> connection{};
+    bool is_cancelled = false;
+
+    bool is_sent() const { return !connection.expired() && connection.lock()->is_established; }
+    void cancel() {
+        is_cancelled = true;
+        if (!connection.expired()) connection.lock()->close_socket("cancelled");
+    }
+};
 
 inline bool is_retryable(const Response& response) {
     return response.status == 0 || response.status == 408 || response.status == 429 ||
            response.status >= 500 || response.code == "round_not_open";
 }
 
-inline double draw_backoff_seconds(const Response& response, int retry_count) {
-    if (get_options().is_plain) return PLAIN_RETRY_SECONDS;
-    double bound = (response.code == "timeout" ? 2 : 0.2) * std::pow(2, retry_count);
-    return atof(response.get_header("Retry-After").c_str()) +
-           draw_uniform(0, std::min(15.0, bound));
+inline bool is_shed(const Response& response) {
+    return response.code == "closed_before_handshake" && response.seconds >= MIN_SHED_DELAY_SECONDS;
 }
 
-// Returns the nodes that the retry of a failure on `node` should avoid.
-inline NodeMask get_avoided_nodes(const Response& response, int node) {
-    return response.get_header("Protoblend-Retry-Here").empty() ? 1u << node : ~(1u << node);
-}
+// The low median of the last three samples.
+class LatencyEstimate {
+  public:
+    void add_sample(float seconds) { samples = {samples[1], samples[2], seconds}; }
+    double get_seconds(double default_seconds) const {
+        auto sorted = samples;
+        std::ranges::sort(sorted);
+        return sorted[0] == INFINITY ? default_seconds : sorted[sorted[2] < INFINITY];
+    }
+
+  private:
+    std::array<float, 3> samples{INFINITY, INFINITY, INFINITY};
+};
 
 class Client {
   public:
     const uint32_t site_index;
     const std::string site_id;
-    // The nodes in the latest `Protoblend-Owners`.
-    NodeMask owner_nodes = 0;
-    // The nodes that lost a connection or a hedged race, and have not responded since.
-    NodeMask failed_nodes = 0;
-    // False from a timeout until a response takes under 8 s.
-    bool may_hedge = !get_options().is_plain;
-    // From the latest open round. It stays 0 for a client of version 0.3.1.
-    double expected_blend_seconds = 0;
+    std::string token;
+    Ranking ranking;
+    std::map<std::string_view, LatencyEstimate> latencies;
+    // From an upload's timeout until a receipt takes under 8 s: site/client/uplink.py.
+    bool is_uplink_slow = false;
 
     Client(uint32_t site_index, std::string site_id, std::string token)
-        : site_index(site_index),
-          site_id(site_id),
-          token(token),
-          nodes(get_options().node_urls.size()) {
-        std::iota(nodes.begin(), nodes.end(), 0);
-        std::shuffle(nodes.begin(), nodes.end(), random_engine);
-    }
+        : site_index(site_index), site_id(site_id), token(token) {}
 
-    int get_owner() const { return nodes[0]; }
-    bool has_idle_connection(int node) const { return find_idle_connection(node) != nullptr; }
-    bool may_open_optional_connection() const { return get_time() > last_shed_time + 60; }
-    bool may_connect_for_watch() const {
-        return may_open_optional_connection() &&
-               (expected_blend_seconds <= 1 || get_time() > last_failure_time + 30);
-    }
-
-    // Returns a node outside `excluded`, or -1. In order of priority, it is outside `avoided`, has
-    // not failed, has an idle connection (if `prefers_connected`), and is the owner or the standby.
-    int choose_node(NodeMask excluded, NodeMask avoided, bool prefers_connected = true) const {
-        auto get_cost = [&](int node) {
-            return std::tuple(excluded >> node & 1, avoided >> node & 1, failed_nodes >> node & 1,
-                              prefers_connected && !has_idle_connection(node));
-        };
-        int node = std::ranges::min(nodes, {}, get_cost);
-        return excluded >> node & 1 ? -1 : node;
-    }
-
-    std::string build_request(const char* method, const std::string& path,
-                              const std::string& body = "") const {
-        std::string request = method + (" " + path) + " HTTP/1.1\r\nHost: 127.0.0.1\r\n" +
-                              "Authorization: Bearer " + token +
-                              "\r\nAccept: application/msgpack\r\n";
+    // A request with a body is a PUT. Each line of `headers` ends with CRLF.
+    Request build_request(std::string_view kind, const std::string& path, double timeout_seconds,
+                          const std::string& body = "", const std::string& headers = "") const {
+        std::string text = (body.empty() ? "GET " : "PUT ") + path +
+                           " HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer " + token +
+                           "\r\nAccept: application/msgpack\r\n" + headers;
         if (!body.empty())
-            request += "Content-Type: application/msgpack\r\nContent-Length: " +
-                       std::to_string(body.size()) + "\r\n";
-        return request + "\r\n" + body;
+            text += "Content-Type: application/msgpack\r\nContent-Length: " +
+                    std::to_string(body.size()) + "\r\n";
+        if (get_options().is_plain && kind != "poll") timeout_seconds = PLAIN_TIMEOUT_SECONDS;
+        return {kind, text + "\r\n" + body, timeout_seconds};
     }
 
-    void send_request(int node, std::string request, double timeout_seconds,
-                      ResponseHandler handler) {
-        Connection* connection = find_idle_connection(node);
-        if (!connection && !(connection = open_connection(node))) {
-            counters["failure all_connections_busy"]++;
-            return loop.call_later(0, [handler] { handler({0, "all_connections_busy"}); });
-        }
-        counters["request " + request.substr(0, 3)]++;
-        connection->send_request(std::move(request), timeout_seconds,
-                                 [=, this](const Response& response) {
-                                     observe_response(node, response);
-                                     handler(response);
-                                 });
+    // Calls `handler` later, unless the attempt is cancelled.
+    std::shared_ptr<Attempt> start_attempt(int node, Request request, ResponseHandler handler) {
+        auto attempt = std::make_shared<Attempt>(node);
+        run_attempt(attempt, std::move(request), std::move(handler));
+        return attempt;
     }
 
-    // Connects to the owner and the standby, and closes the other idle connections.
-    void maintain_connections() {
-        NodeMask missing = 0;
-        for (int rank = 0; rank < get_options().connections_per_site; rank++)
-            missing |= 1u << nodes[rank];
-        for (auto& connection : connections) {
-            if (connection->is_closed()) continue;
-            if (connection->is_idle() && !(missing >> connection->node & 1))
+    // Keeps only the connections to the best nodes, and to those that have a request in flight.
+    void close_spare_connections() {
+        Nodes nodes = ranking.rank_nodes();
+        for (int node : nodes | std::views::drop(get_options().connections_per_site)) {
+            if (is_busy(node)) continue;
+            ranking.record_disconnection(node);
+            while (Connection* connection = find_idle_connection(node))
                 connection->close_socket("");
-            missing &= ~(1u << connection->node);
         }
-        for (int node : nodes)
-            if (missing >> node & 1 && may_open_optional_connection())
-                send_request(node, build_request("GET", "/v1/rounds/current"),
-                             get_options().timeout_seconds, [](const Response&) {});
+    }
+
+    bool is_busy(int node) const {
+        return std::ranges::any_of(connections, [&](auto& connection) {
+            return connection->node == node && !connection->is_closed() && !connection->is_idle();
+        });
     }
 
     void drop_connections() {
@@ -121,13 +110,40 @@ class Client {
     }
 
   private:
-    const std::string token;
-    // The owner, then the standby, then the other nodes.
-    std::vector<int> nodes;
     std::vector<std::shared_ptr<Connection>> connections;
-    // When a node last closed a connection before its handshake.
-    double last_shed_time = 0;
-    double last_failure_time = 0;
+    // The latest watch while it is in flight, and the wakers of the attempts that wait for its end.
+    std::shared_ptr<Attempt> watch;
+    std::vector<std::function<void()>> watch_wakers;
+
+    DetachedTask run_attempt(std::shared_ptr<Attempt> attempt, Request request,
+                             ResponseHandler handler) {
+        int node = attempt->node;
+        if (request.kind == "watch") watch = attempt;
+        else if (watch && watch->node == node) {
+            Wait wait(WATCH_END_TIMEOUT_SECONDS);
+            watch_wakers.push_back(wait.get_waker());
+            co_await wait;
+            if (attempt->is_cancelled) co_return;
+        }
+        auto finish = [this, attempt, handler = std::move(handler),
+                       start_time = get_time()](Response response) {
+            if (watch == attempt) {
+                watch.reset();
+                for (auto& wake : std::exchange(watch_wakers, {})) wake();
+            }
+            if (attempt->is_cancelled) return;
+            response.node = attempt->node, response.seconds = get_time() - start_time;
+            observe_response(response);
+            handler(response);
+        };
+        Connection* connection = find_idle_connection(node);
+        if (!connection && !(connection = open_connection(node, request.kind)))
+            co_return loop.call_later(0, [finish] { finish({0, "all_connections_busy"}); });
+        attempt->connection = connection->weak_from_this();
+        counters["request " + std::string(request.kind)]++;
+        connection->send_request(std::move(request.text), request.timeout_seconds,
+                                 std::move(finish));
+    }
 
     Connection* find_idle_connection(int node) const {
         for (auto& connection : connections)
@@ -135,39 +151,33 @@ class Client {
         return nullptr;
     }
 
-    // Returns null if the site is at its limit and every connection has a request in flight.
-    Connection* open_connection(int node) {
+    // Returns null if the site is at its limit and needs the response on every connection.
+    Connection* open_connection(int node, std::string_view kind) {
         std::erase_if(connections, std::mem_fn(&Connection::is_closed));
         if (connections.size() == MAX_CONNECTIONS_PER_SITE) {
-            auto idle = std::ranges::find_if(connections, &Connection::is_idle);
-            if (idle == connections.end()) return nullptr;
-            (*idle)->close_socket("");
-            connections.erase(idle);
+            auto spare = std::ranges::find_if(connections, &Connection::is_overtaken);
+            if (spare == connections.end())
+                spare = std::ranges::find_if(connections, &Connection::is_idle);
+            if (spare == connections.end()) return nullptr;
+            (*spare)->close_socket("closed_by_driver");
+            connections.erase(spare);
         }
-        connections.push_back(std::make_shared<Connection>(site_index, node));
+        connections.push_back(std::make_shared<Connection>(site_index, node, kind));
         connections.back()->open_socket();
         return connections.back().get();
     }
 
-    void observe_response(int node, const Response& response) {
+    void observe_response(const Response& response) {
+        int node = response.node;
         if (is_retryable(response)) {
             counters["failure " +
                      (response.code.empty() ? std::to_string(response.status) : response.code)]++;
             write_record({.kind = Kind::FAILURE, .site_index = site_index, .node = uint32_t(node)});
         }
-        if (response.code == "closed_before_handshake") last_shed_time = get_time();
-        if (response.status) failed_nodes &= ~(1u << node);
-        else if (response.code != "dropped_by_driver") {
-            failed_nodes |= 1u << node;
-            last_failure_time = get_time();
-        }
-
-        std::string owners = response.get_header("Protoblend-Owners");
-        if (owners.empty()) return;
-        auto find_position = [&](int other) { return owners.find(get_options().node_urls[other]); };
-        std::ranges::sort(nodes, {}, find_position);
-        owner_nodes = 0;
-        for (int other : nodes)
-            owner_nodes |= NodeMask(find_position(other) != owners.npos) << other;
+        if (!response.status) ranking.record_failure(node);
+        else if (response.status < 500)
+            ranking.record_answer(node, response.get_header("Protoblend-Owners"));
+        else if (response.get_header("Connection") == "close") ranking.record_disconnection(node);
+        if (is_shed(response)) ranking.record_overload();
     }
 };

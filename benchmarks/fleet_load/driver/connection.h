@@ -10,15 +10,17 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <ranges>
 #include <utility>
 
 #include "options.h"
 #include "recorder.h"
 
-constexpr double HANDSHAKE_TIMEOUT_SECONDS = 10;
+constexpr double HANDSHAKE_TIMEOUT_SECONDS = 10, PLAIN_TIMEOUT_SECONDS = 3;
 inline SSL_CTX* tls_context;
 
-// The client offers only `group`. The nodes keep their host's TLS settings.
+// The client offers only `group` and, like the SDK, resumes no session.
+// The nodes keep their host's TLS settings.
 inline void create_tls_context(const std::string& ca_path, const std::string& group) {
     tls_context = SSL_CTX_new(TLS_client_method());
     SSL_CTX_set_verify(tls_context, SSL_VERIFY_PEER, nullptr);
@@ -36,6 +38,8 @@ struct Response {
     std::string code{};
     std::string head{}, body{};
     int node = 0;
+    // Since the attempt began, with any handshake.
+    double seconds = 0;
 
     // Returns an empty string if the header is absent.
     std::string get_header(const std::string& name) const {
@@ -51,8 +55,13 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
   public:
     static inline uint32_t established_count = 0;
     const int node;
+    bool is_established = false;
+    // Whether another node has answered the request in flight.
+    bool is_overtaken = false;
 
-    Connection(uint32_t site_index, int node) : node(node), site_index(site_index) {}
+    // `kind` is that of the first request.
+    Connection(uint32_t site_index, int node, std::string_view kind)
+        : node(node), site_index(site_index), kind(kind) {}
     bool is_closed() const { return descriptor < 0; }
     bool is_idle() const { return !is_closed() && !on_response; }
 
@@ -70,8 +79,9 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
             bind(descriptor, (sockaddr*)&source, sizeof source) ||
             (connect(descriptor, (sockaddr*)&target, sizeof target) && errno != EINPROGRESS))
             throw std::system_error(errno, std::generic_category(), "opening a connection");
+        counters["connection " + std::string(kind)]++;
         loop.register_handler(descriptor, weak_from_this());
-        double seconds = std::min(HANDSHAKE_TIMEOUT_SECONDS, get_options().timeout_seconds);
+        double seconds = get_options().is_plain ? PLAIN_TIMEOUT_SECONDS : HANDSHAKE_TIMEOUT_SECONDS;
         loop.call_later(seconds, [weak = weak_from_this()] {
             if (auto self = weak.lock(); self && !self->is_established)
                 self->close_socket("timeout");
@@ -109,10 +119,10 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
 
   private:
     const uint32_t site_index;
+    const std::string_view kind;
     const double open_time = get_time();
     int descriptor = -1;
     SSL* tls = nullptr;
-    bool is_established = false;
     uint64_t request_count = 0;
     std::string output, input;
     ResponseHandler on_response;
@@ -144,7 +154,7 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
                       .site_index = site_index,
                       .node = uint32_t(node),
                       .due_time = open_time});
-        counters["handshake " + get_text("tls_group")]++;
+        counters["handshake " + std::string(kind)]++;
     }
 
     void write_request() {
@@ -159,6 +169,7 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
         while ((result = SSL_read(tls, buffer, sizeof buffer)) > 0) input.append(buffer, result);
         Response response = parse_response();
         auto handler = response.status ? std::exchange(on_response, {}) : nullptr;
+        is_overtaken &= !handler;
         close_unless_blocked(result, "connection_lost");
         if (response.get_header("Connection") == "close") close_socket("connection_lost");
         if (handler) handler(response);

@@ -5,6 +5,7 @@
 #include <openssl/sha.h>
 #include <sys/mman.h>
 #include <unistd.h>
+#include <zlib.h>
 
 #include <charconv>
 #include <cstring>
@@ -24,6 +25,13 @@ inline Digest parse_digest(std::string_view text) {
         for (size_t index = 0; index < digest.size(); index++)
             std::from_chars(&text[2 * index], &text[2 * index] + 2, digest[index], 16);
     return digest;
+}
+
+inline std::string format_digest(const Digest& digest) {
+    char text[2 * sizeof digest + 1];
+    for (size_t index = 0; index < digest.size(); index++)
+        snprintf(text + 2 * index, 3, "%02x", digest[index]);
+    return text;
 }
 
 // The canonical form and then the MessagePack body follow this header in the content file.
@@ -71,5 +79,18 @@ struct Content {
         memcpy(rows, values.data(), size);
         memcpy(&body[layout.prototypes_offset], rows, layout.prototypes_size);
         memcpy(&body[layout.mean_offset], rows + layout.prototypes_size, layout.mean_size);
+    }
+
+    // Returns the body as a delta against an upload with the same content.
+    std::string encode_delta() const {
+        static z_stream stream;
+        if (stream.state) deflateReset(&stream);
+        else deflateInit(&stream, Z_DEFAULT_COMPRESSION);
+        deflateSetDictionary(&stream, (const Bytef*)canonical.data(), canonical.size());
+        std::string delta(deflateBound(&stream, body.size()), 0);
+        stream.next_in = (Bytef*)body.data(), stream.avail_in = body.size();
+        stream.next_out = (Bytef*)delta.data(), stream.avail_out = delta.size();
+        if (deflate(&stream, Z_FINISH) != Z_STREAM_END) throw std::runtime_error("deflate failed");
+        return delta.substr(0, delta.size() - stream.avail_out);
     }
 };

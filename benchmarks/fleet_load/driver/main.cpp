@@ -1,7 +1,8 @@
 // One driver process: schedules its sites' uploads open-loop, and runs until stdin is closed.
-// It prints "finished" once the last round has closed and no receipt or blend is outstanding.
+// It prints "delivered" once its sites hold the last round's blends. After a byte on stdin, it
+// starts no more uploads, and prints "finished" once no receipt or blend is outstanding.
 
-#include <poll.h>
+#include <sys/poll.h>
 
 #include <csignal>
 #include <deque>
@@ -13,19 +14,21 @@ constexpr int BUSY_SITE_UPLOAD_COUNT = 16;
 constexpr double TICK_SECONDS = 0.05;
 
 static std::deque<Site> sites;
-static bool has_last_round_closed = false, is_finished = false, is_stopping = false;
+static bool has_last_round_closed = false, is_delivered = false, is_draining = false;
+static bool is_finished = false, is_stopping = false;
 
 static void load_sites(const std::string& path) {
     std::ifstream file(path);
-    uint64_t index, template_offset, is_busy;
-    for (std::string id, token; file >> index >> id >> token >> template_offset >> is_busy;)
-        sites.emplace_back(index, id, token, template_offset, is_busy);
+    uint64_t index, template_offset, role;
+    for (std::string id, token; file >> index >> id >> token >> template_offset >> role;)
+        sites.emplace_back(index, id, token, template_offset, Role(role));
     if (sites.empty()) throw std::runtime_error("sites_path " + path + " lists no site");
 }
 
 static int draw_upload_count(const Site& site, uint64_t round) {
     const Options& options = get_options();
-    if (options.receives_blends()) return site.is_busy ? BUSY_SITE_UPLOAD_COUNT : 1;
+    if (site.is_agent()) return round == options.first_round;
+    if (options.receives_blends()) return site.role == Role::BUSY ? BUSY_SITE_UPLOAD_COUNT : 1;
     return round == options.first_round ? 1 : options.uploads_per_site + draw_uniform();
 }
 
@@ -38,7 +41,20 @@ static void handle_close(uint64_t round, double close_time) {
         for (Site& site : sites)
             if (draw_uniform() < options.reconnect_fraction) site.client.drop_connections();
     has_last_round_closed = round == options.last_round;
-    if (!has_last_round_closed || options.overlap_seconds) start_round(round + 1, close_time);
+    start_round(round + 1, close_time);
+}
+
+static DetachedTask wait_for_close(uint64_t round) {
+    // A joining site has no token yet.
+    auto site = std::ranges::find_if(sites, [](Site& site) { return site.role != Role::JOINING; });
+    if (site != sites.end()) co_await site->schedule.wait_for_round(round);
+    while (close_times.lower_bound(round) == close_times.end()) co_await Wait(TICK_SECONDS);
+    // A round that was never seen open has closed by now.
+    double close_time = close_times.emplace(round, get_time()).first->second;
+    if (round == get_options().last_round)
+        overlap_end_time = close_time + get_options().overlap_seconds;
+    co_await Wait(close_time - get_time());
+    handle_close(round, close_time);
 }
 
 // A site's uploads are evenly spaced over the window, with a random phase.
@@ -53,31 +69,26 @@ static void start_round(uint64_t round, double start_time) {
         for (int index = 0, count = draw_upload_count(site, round); index < count; index++) {
             double due_time = window_start + (index + phase) / count * window_seconds;
             if (has_last_round_closed && due_time > start_time + options.overlap_seconds) break;
-            loop.call_at(due_time, [=, &site] {
-                if (!is_finished) site.start_upload(round, index + 1, due_time);
-            });
+            loop.call_at(due_time, [=, &site] { site.start_upload(round, index + 1, due_time); });
         }
     }
-    if (has_last_round_closed) return;
-    sites.front().wait_for_round(round, [=] {
-        double close_time =
-            close_times.emplace(round, start_time + get_options().interval_seconds).first->second;
-        loop.call_at(close_time, [=] { handle_close(round, close_time); });
-    });
+    if (!has_last_round_closed) wait_for_close(round);
 }
 
 // Records the loop's lag, and checks for the end of the run.
 static void handle_tick(double due_time) {
     write_record(
         {.kind = Kind::TICK, .value = Connection::established_count, .due_time = due_time});
-    if (!is_finished && has_last_round_closed && !Call::pending_count &&
+    if (!is_finished && has_last_round_closed &&
         std::ranges::none_of(sites, [](Site& site) { return site.receiver.is_unfinished(); })) {
-        is_finished = true;
-        puts("finished");
+        if (!std::exchange(is_delivered, true)) puts("delivered");
+        if ((is_finished = is_draining && !Call::pending_count)) puts("finished");
         fflush(stdout);
     }
-    pollfd input{STDIN_FILENO, POLLIN, 0};
-    is_stopping = poll(&input, 1, 0) > 0;
+    if (pollfd input{STDIN_FILENO, POLLIN, 0}; poll(&input, 1, 0) > 0) {
+        is_stopping = getchar() == EOF;
+        is_draining = true, overlap_end_time = 0;
+    }
     loop.call_at(due_time + TICK_SECONDS, [=] { handle_tick(due_time + TICK_SECONDS); });
 }
 

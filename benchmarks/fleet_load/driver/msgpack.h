@@ -1,4 +1,4 @@
-// Reads the scalar fields of a MessagePack map, and skips nested values.
+// Reads the scalar fields of a MessagePack map, and of the maps nested in it. It skips arrays.
 #pragma once
 
 #include <bit>
@@ -44,7 +44,7 @@ class MsgpackReader {
 
     Field read_map(size_t size, Fields* fields) {
         while (size--) {
-            Field key = read_value(), value = read_value();
+            Field key = read_value(), value = read_value(fields);
             if (fields) (*fields)[key.text] = value;
         }
         return {};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <fstream>
 #include <map>
 #include <sstream>
 #include <stdexcept>
@@ -22,6 +23,12 @@ inline std::vector<std::string> get_list(const std::string& name) {
     std::vector<std::string> items;
     for (std::string item; std::getline(stream, item, ',');) items.push_back(item);
     return items;
+}
+
+inline std::string read_file(const std::string& path) {
+    std::ifstream file(path, std::ios::binary);
+    if (!file) throw std::runtime_error("cannot open " + path);
+    return {std::istreambuf_iterator(file), {}};
 }
 
 struct Options {
@@ -48,9 +55,10 @@ struct Options {
     double poll_seconds = get_number("poll_seconds");
     // A plain client retries after a fixed delay, and neither hedges nor watches.
     bool is_plain = get_text("client") == "plain";
-    bool uses_expected_blend_seconds = get_text("client") == "documented";
-    // Of a request that is not a long poll, with its handshake.
-    double timeout_seconds = is_plain ? 3 : 30;
+    // Whether a site times each upload after its first as an agent does, and not in the window.
+    bool has_agent_schedule = get_text("schedule") == "agent" && runs_agents();
+    // The agents of the other sites have sent their first requests before the run.
+    double start_fraction = get_number("start_fraction");
     // 1: a site stays connected to its owner. 2: to its standby too.
     int connections_per_site = get_number("connections_per_site");
     // This fraction of the sites loses its connections at the closes of `reconnect_rounds`.
@@ -58,6 +66,8 @@ struct Options {
     std::vector<std::string> reconnect_rounds = get_list("reconnect_rounds");
 
     bool receives_blends() const { return uploads_per_site == 0; }
+    // Whether sites also send an agent's first requests, definitions and deltas.
+    bool runs_agents() const { return receives_blends() && !is_plain; }
 };
 
 inline const Options& get_options() {

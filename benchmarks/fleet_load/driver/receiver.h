@@ -1,26 +1,35 @@
-// Long-polls for a site's blends, and checks each one: rules 7, 8 and 12 of docs/api.md.
+// Long-polls for a site's blends, and checks each one.
 #pragma once
 
-#include "call.h"
-#include "content.h"
-#include "msgpack.h"
+#include <optional>
 
-// The scheduled close of each round, as this process first learned it.
-inline std::map<uint64_t, double> close_times;
+#include "content.h"
+#include "poll.h"
 
 class Receiver {
   public:
-    explicit Receiver(Client& client) : client(client) {}
-    bool is_waiting() const { return held_round < last_receipt_round; }
-    bool is_unfinished() const { return is_waiting() && held_round < get_options().last_round; }
+    // Called after each blend that leaves none outstanding.
+    std::function<void()> on_blend;
 
-    // Call this with the round of each receipt. `on_blend` runs once a blend that new has arrived.
-    void expect_blend(uint64_t round, std::function<void()> on_blend) {
-        if (round <= std::max(held_round, last_receipt_round)) return;
-        bool was_waiting = is_waiting();
-        last_receipt_round = round;
-        this->on_blend = std::move(on_blend);
-        if (!was_waiting) start_polling();
+    Receiver(Client& client, Schedule& schedule) : client(client), schedule(schedule) {}
+    bool is_waiting() const { return held_round < last_receipt_round; }
+    bool is_unfinished() const { return held_round < last_measured_round; }
+
+    // Call this with the round of each receipt.
+    void expect_blend(uint64_t round) {
+        last_receipt_round = std::max(last_receipt_round, round);
+        if (round <= get_options().last_round)
+            last_measured_round = std::max(last_measured_round, round);
+        if (is_waiting() && !poll) start_polling();
+    }
+
+    // Asks for a newer blend without `wait`.
+    Task fetch_blend(double timeout_seconds) {
+        auto check = [this, after = held_round](const Response& response, bool) {
+            if (response.status != 204) check_blend(response, after + 1);
+        };
+        return Call::await_call(client, build_request("blend", held_round, 0), check,
+                                timeout_seconds);
     }
 
     // Asks another node for the blend without `after`, which reveals a version that goes back.
@@ -29,102 +38,47 @@ class Receiver {
             check_blend(response, min_round);
         };
         std::string path = "/v1/sites/" + client.site_id + "/blend";
-        Call::start_call(client, client.build_request("GET", path), check,
-                         1u << client.get_owner());
+        Call::start_call(client, client.build_request("version_check", path, 45), check, {},
+                         client.ranking.rank_nodes()[0]);
     }
 
   private:
     Client& client;
-    std::function<void()> on_blend;
-    uint64_t held_round = 0, last_receipt_round = 0;
-    // The close of the oldest round whose blend is outstanding.
-    double close_time = 0;
-    // The nodes that hold a poll for a blend newer than `held_round`.
-    NodeMask polled_nodes = 0;
-    int retry_count = 0;
-    // Only the timer or watch with the latest number is valid.
-    int step_number = 0;
+    Schedule& schedule;
+    uint64_t& held_round = schedule.held_round;
+    // The latest round with a receipt, and the latest such round whose blend the run waits for.
+    uint64_t last_receipt_round = 0, last_measured_round = 0;
+    // For the oldest round whose blend is outstanding.
+    std::optional<BlendPoll> poll;
 
-    void set_timer(double seconds, std::function<void()> callback) {
-        loop.call_later(seconds, [this, number = ++step_number, callback] {
-            if (step_number == number) callback();
-        });
+    Request build_request(std::string_view kind, uint64_t after, int wait_seconds) const {
+        std::string path = "/v1/sites/" + client.site_id + "/blend?after=" + std::to_string(after) +
+                           "&wait=" + std::to_string(wait_seconds);
+        return client.build_request(kind, path, wait_seconds + 45);
     }
 
     void start_polling() {
-        close_time = close_times.at(last_receipt_round);
-        send_poll(0);
+        poll.emplace(client, schedule, last_receipt_round);
+        send_poll(last_receipt_round - 1);
     }
 
-    void send_poll(NodeMask avoided) {
-        // A retry reuses a connection. Any other poll goes to the owner.
-        int node = client.choose_node(polled_nodes, avoided, retry_count > 0);
-        if (node < 0) return;
-        polled_nodes |= 1u << node;
-        double until_close = std::max(close_time - get_time(), 0.0);
-        bool spans_close = until_close <= get_options().poll_seconds;
-        int wait_seconds = spans_close ? until_close + 60 : get_options().poll_seconds;
-        std::string path = "/v1/sites/" + client.site_id +
-                           "/blend?after=" + std::to_string(held_round) +
-                           "&wait=" + std::to_string(wait_seconds);
-        client.send_request(node, client.build_request("GET", path), wait_seconds + 45,
-                            std::bind_front(&Receiver::handle_poll, this, node, held_round));
-        if (get_options().is_plain) return;
-        double deadline = get_time() + until_close + 45;
-        double expected_seconds = std::min(client.expected_blend_seconds, 10.0);
-        double expected_time = close_time + expected_seconds * draw_uniform(1, 1.25);
-        if (!spans_close) set_timer(wait_seconds + draw_uniform(2, 8), [this] { send_poll(0); });
-        else
-            set_timer(std::max(until_close + draw_uniform(1, 2.5), expected_time - get_time()),
-                      [=, this] { send_watch(node, deadline, 0); });
+    void send_poll(uint64_t after) {
+        client.close_spare_connections();
+        int wait_seconds = poll->choose_wait_seconds();
+        Call::start_call(client, build_request("poll", after, wait_seconds),
+                         std::bind_front(&Receiver::handle_poll, this, after),
+                         std::bind_front(&BlendPoll::wait_for_hedge, &*poll, wait_seconds));
     }
 
-    // Polls a second node if `polled_node` is no longer an owner, or at `deadline`.
-    void send_watch(int polled_node, double deadline, int failure_count) {
-        int wait_seconds = std::min(40.0, std::ceil(deadline - get_time()));
-        if (wait_seconds <= 0) return send_poll(0);
-        auto repeat_watch = [=, this](double seconds, int count) {
-            set_timer(seconds, [=, this] { send_watch(polled_node, deadline, count); });
-        };
-        int node = client.choose_node(polled_nodes, 0);
-        if (node < 0 ||
-            !(client.has_idle_connection(node) || client.may_connect_for_watch()))
-            return repeat_watch(1, failure_count);
-        std::string path = "/v1/rounds/current?watch=" + get_options().node_urls[polled_node] +
-                           "&wait=" + std::to_string(wait_seconds);
-        counters["watch sent"]++;
-        auto handle_watch = [=, this, number = step_number](const Response& response) {
-            if (step_number != number) return;
-            if (response.status != 200)
-                repeat_watch(draw_backoff_seconds(response, failure_count), failure_count + 1);
-            else if (client.owner_nodes >> polled_node & 1) repeat_watch(draw_uniform(1, 2.5), 0);
-            else send_poll(0);
-        };
-        client.send_request(node, client.build_request("GET", path), wait_seconds + 10,
-                            handle_watch);
-    }
-
-    void handle_poll(int node, uint64_t after, const Response& response) {
-        bool has_blend = response.status != 204 && !is_retryable(response);
-        uint64_t round = has_blend ? check_blend(response, after + 1) : 0;
-        if (after == held_round) polled_nodes &= ~(1u << node);
-        if (round > held_round) return accept_blend(round);
-        if (after != held_round) return;
-        if (response.status == 204) {
-            retry_count = 0;
-            if (!polled_nodes) send_poll(0);
-            return;
-        }
-        NodeMask avoided =
-            response.code == "dropped_by_driver" ? 0 : get_avoided_nodes(response, node);
-        set_timer(draw_backoff_seconds(response, retry_count++), [=, this] { send_poll(avoided); });
-    }
-
-    void accept_blend(uint64_t round) {
+    void handle_poll(uint64_t after, const Response& response, bool is_first) {
+        uint64_t round = response.status == 204 ? 0 : check_blend(response, after + 1);
+        if (!is_first) return;
+        poll->record_answer(round);
+        if (!round && response.seconds >= 1) return send_poll(after);
+        if (!round) return loop.call_later(1, [=, this] { send_poll(after); });
         held_round = round;
-        client.failed_nodes |= polled_nodes;
-        polled_nodes = retry_count = 0;
-        step_number++;
+        poll.reset();
+        if (!get_options().is_plain) schedule.start_opening();
         if (is_waiting()) start_polling();
         else on_blend();
     }

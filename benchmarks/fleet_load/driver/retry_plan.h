@@ -1,0 +1,82 @@
+// Which node one request tries next, and when: `RetryPlan` and timing.py of site/client.
+#pragma once
+
+#include "client.h"
+
+constexpr size_t MAX_PARALLEL_ATTEMPTS = 3;
+constexpr double OFFLINE_CAP_SECONDS = 3, REFUSED_CAP_SECONDS = 15, MAX_RETRY_HERE_SECONDS = 30;
+constexpr double PLAIN_RETRY_SECONDS = 1;
+
+inline double draw_backoff_seconds(int retry_count, double cap_seconds) {
+    return draw_uniform(0, std::min(cap_seconds, 0.2 * (1 << std::min(retry_count, 16))));
+}
+
+inline double draw_overload_seconds(double elapsed_seconds) {
+    if (elapsed_seconds < 60) elapsed_seconds = std::min(elapsed_seconds, 44 - elapsed_seconds);
+    return draw_uniform(0, std::clamp(elapsed_seconds / 3, 2.0, REFUSED_CAP_SECONDS));
+}
+
+class RetryPlan {
+  public:
+    explicit RetryPlan(const Ranking& ranking)
+        : ranking(ranking), states(get_options().node_urls.size()) {}
+
+    // Returns -1 until the Retry-After of some node has passed.
+    int choose_node(const Nodes& busy_nodes) const {
+        Nodes nodes = ranking.rank_nodes();
+        std::erase_if(nodes, [&](int node) { return states[node].retry_time > get_time(); });
+        if (nodes.empty()) return -1;
+        return std::ranges::min(nodes, {}, [&](int node) {
+            return std::pair(contains_node(busy_nodes, node), states[node].is_tried);
+        });
+    }
+
+    void record_start(int node) { states[node].is_tried = true; }
+    bool should_close_connection(int node) const { return states[node].refusal_count % 3 == 2; }
+
+    // Returns the delay before the next attempt.
+    double record_failure(const Response& response) {
+        bool has_retry_here = !response.get_header("Protoblend-Retry-Here").empty();
+        NodeState& state = states[response.node];
+        if (get_options().is_plain) {
+            for (NodeState& other : states) other.is_tried = (&other == &state) != has_retry_here;
+            return PLAIN_RETRY_SECONDS;
+        }
+        double now = get_time(), retry_after = atof(response.get_header("Retry-After").c_str());
+        state.retry_time = now + retry_after;
+        state.is_tried = true;
+        state.refusal_count += response.code == "unavailable" && !has_retry_here;
+        failure_count++;
+        bool is_timeout = response.code == "timeout", is_limited = response.status == 429;
+        bool should_stay = has_retry_here && now < overload_start_time + MAX_RETRY_HERE_SECONDS;
+        bool has_next_node = std::ranges::any_of(ranking.rank_nodes(), [&](int node) {
+            return !states[node].is_tried && (!should_stay || ranking.is_connected(node));
+        });
+        if (is_shed(response) || !has_next_node)
+            for (NodeState& other : states) other.is_tried = false;
+        else if (failure_count < MAX_PARALLEL_ATTEMPTS && !is_timeout && !is_limited) return 0;
+        failure_count = 0;
+        double retry_time = std::ranges::min(states, {}, &NodeState::retry_time).retry_time;
+        double blocked_seconds =
+            should_stay || is_limited ? retry_after + 0.02 : std::max(0.0, retry_time - now);
+        if (is_shed(response) || should_stay) {
+            overload_start_time = std::min(overload_start_time, now);
+            return blocked_seconds + draw_overload_seconds(now - overload_start_time);
+        }
+        return blocked_seconds + (response.status || is_timeout
+                                      ? draw_backoff_seconds(++refused_count, REFUSED_CAP_SECONDS)
+                                      : draw_backoff_seconds(++offline_count, OFFLINE_CAP_SECONDS));
+    }
+
+  private:
+    struct NodeState {
+        double retry_time = 0;
+        int refusal_count = 0;
+        bool is_tried = false;
+    };
+    const Ranking& ranking;
+    std::vector<NodeState> states;
+    double overload_start_time = INFINITY;
+    size_t failure_count = 0;
+    int refused_count = 0, offline_count = 0;
+};
