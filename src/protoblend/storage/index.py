@@ -8,11 +8,12 @@ CRC-32, the header, and the three columns in the machine's byte order. The file'
 
 import array
 import bisect
+import itertools
 import secrets
 import struct
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,10 +30,16 @@ _HEADER = struct.Struct("=8sQQqq??")
 _COLUMN_TYPES = "QQI"
 _ROW_SIZE_BYTES = 20
 _MIN_VECTORIZED_COUNT = 8
+# A step holds the GIL for a few milliseconds.
+_DIGESTS_PER_STEP = 16384
 
 
 def get_prefix(digest: bytes) -> int:
     return int.from_bytes(digest[:8])
+
+
+def get_prefixes(digests: NDArray[np.void]) -> NDArray[np.uint64]:
+    return digests.view(">u8")[:: digests.itemsize // 8].astype(np.uint64)
 
 
 class SegmentIndex:
@@ -92,20 +99,37 @@ class SegmentIndex:
         """Like `find_location` for each prefix that has one, in any order."""
         if len(prefixes) < _MIN_VECTORIZED_COUNT or self._unsorted or self.damaged_offsets:
             return list(filter(None, map(self.find_location, prefixes)))
-        known_prefixes, offsets, sizes = map(np.asarray, self._columns)
-        values = np.array(prefixes, np.uint64)
-        rows = np.searchsorted(known_prefixes, values)
-        rows = rows[rows < np.searchsorted(known_prefixes, values, side="right")]
-        return list(zip(offsets[rows].tolist(), sizes[rows].tolist(), strict=True))
+        _, offsets, sizes = self._search_columns(np.array(prefixes, np.uint64))
+        return list(zip(offsets.tolist(), sizes.tolist(), strict=True))
 
     def estimate_offsets(self, prefixes: NDArray[np.uint64]) -> NDArray[np.uint64]:
         """Return a record's offset, or the file's size if it is absent or was added recently."""
-        known_prefixes, known_offsets, _ = map(np.asarray, self._columns)
-        rows = np.searchsorted(known_prefixes, prefixes)
-        is_found = rows < np.searchsorted(known_prefixes, prefixes, side="right")
+        positions, known_offsets, _ = self._search_columns(prefixes)
         offsets = np.full(len(prefixes), self.version[1], np.uint64)
-        offsets[is_found] = known_offsets[rows[is_found]]
+        offsets[positions] = known_offsets
         return offsets
+
+    def select_missing(self, digests: Iterable[bytes]) -> set[bytes]:
+        """Return those of `digests` for which `find_location` finds nothing."""
+        missing, iterator = set[bytes](), iter(digests)
+        while batch := list(itertools.islice(iterator, _DIGESTS_PER_STEP)):
+            positions, offsets, _ = self._search_columns(get_prefixes(np.array(batch, "V32")))
+            is_unresolved = np.ones(len(batch), bool)
+            is_unresolved[positions] = np.isin(offsets, list(self.damaged_offsets))
+            unresolved = itertools.compress(batch, is_unresolved.tolist())
+            missing.update(item for item in unresolved if not self.find_location(get_prefix(item)))
+        return missing
+
+    def _search_columns(
+        self, prefixes: NDArray[np.uint64]
+    ) -> tuple[NDArray[np.intp], NDArray[np.uint64], NDArray[np.uint32]]:
+        """Return the positions of the `prefixes` that the columns have, their offsets and sizes."""
+        known_prefixes, offsets, sizes = map(np.asarray, self._columns)
+        # Ascending keys make the search five times as fast.
+        positions = np.argsort(prefixes)[: len(prefixes) if len(known_prefixes) else 0]
+        rows = known_prefixes.searchsorted(keys := prefixes[positions])
+        is_found = known_prefixes.take(rows, mode="clip") == keys
+        return positions[is_found], offsets[rows[is_found]], sizes[rows[is_found]]
 
     def sort_rows(self) -> None:
         """Move the locations that `add_locations` has added into the compact columns."""

@@ -185,10 +185,15 @@ class SegmentStore:
 
     def read_unflushed(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Like `read`, but a new process does not flush the file first, which may stall or fail."""
+        self.load_unflushed_index(key)
+        return self.read(key, digests)
+
+    def load_unflushed_index(self, key: SegmentKey) -> SegmentIndex | None:
+        """Return the index that `read_unflushed` uses first, which may be outdated."""
         if key not in self._indexes:
             with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
                 self._load_unflushed_index(key, file.fileno())
-        return self.read(key, digests)
+        return self._indexes.get(key)
 
     def request_records(
         self, key: SegmentKey, index: SegmentIndex, prefixes: Iterable[int]
@@ -306,7 +311,7 @@ class SegmentStore:
         """Return those of `digests` that the index lacks."""
         if (index := self.load_index(key)) is None:
             return {digest for digest in digests}  # noqa: C416 (a call would hold the GIL)
-        return {digest for digest in digests if not index.find_location(get_prefix(digest))}
+        return index.select_missing(digests)
 
     def verify_segment(self, key: SegmentKey, is_forced: bool) -> None:
         """Scan the file again if `is_forced` or its index is doubtful. Reads go on meanwhile."""
@@ -348,7 +353,7 @@ class SegmentStore:
         if key.kind != "uploads" or (index := self.load_index(key)) is None:
             return
         if complete_digests is not None:
-            index.is_complete = all(index.find_location(get_prefix(d)) for d in complete_digests)
+            index.is_complete = not index.select_missing(complete_digests)
         with self._get_lock(key):
             content, index.saved_size_bytes = index.encode(), index.version[1]
         path = self._get_index_path(key)
@@ -499,6 +504,7 @@ class SegmentStore:
             return None
         if index.version[0] == version[0] and index.version[1] < version[1]:
             index.add_locations(scan_file(index.version[1]))
+            index.sort_rows()
             index.version, index.is_verified = version, False
         return index
 

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from protoblend.protocol.rounds import PayloadKey
 from protoblend.runtime.tasks import spawn_task
 from protoblend.runtime.threads import run_disk_call
-from protoblend.storage.index import SegmentIndex, get_prefix
+from protoblend.storage.index import SegmentIndex, get_prefix, get_prefixes
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
@@ -165,10 +165,22 @@ class UploadStore:
         self, payload_rounds: NDArray[np.int64], digests: NDArray[np.void]
     ) -> NDArray[np.intp]:
         """Return the indexes of a stable sort of the payloads by segment and offset."""
-        indexes = await self._get_indexes(set(np.unique(payload_rounds).tolist()), 0)
+        # A durable index would scan the end of a segment once more, and evict its page cache.
+        load = self._segments.load_unflushed_index
+        loads = {
+            number: spawn_task(run_disk_call(load, get_upload_segment(number)))
+            for number in set(payload_rounds.tolist())
+        }
+        if loads:
+            await asyncio.wait(loads.values(), timeout=_INDEX_TIMEOUT_SECONDS)
+        indexes = {
+            number: task.result()
+            for number, task in loads.items()
+            if not task.cancel() and not task.exception()
+        }
 
         def sort_payloads() -> NDArray[np.intp]:
-            prefixes = digests.view(">u8")[:: digests.itemsize // 8].astype(np.uint64)
+            prefixes = get_prefixes(digests)
             offsets = np.zeros(len(digests), np.uint64)
             for payload_round, index in indexes.items():
                 if index is not None:

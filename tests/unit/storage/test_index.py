@@ -2,11 +2,13 @@
 
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from protoblend.protocol.uploads import compute_digest
 from protoblend.storage import index, segments
 from protoblend.storage.segments import SegmentKey, SegmentStore
+from protoblend.storage.uploads import UploadStore
 
 KEY = SegmentKey("uploads", 7)
 RECORDS = {compute_digest(b"%03d" % number): b"%03d" % number for number in range(100)}
@@ -68,3 +70,23 @@ def test_records_whose_digests_share_a_prefix_are_all_found(tmp_path, monkeypatc
 def test_deletion_removes_the_index_file(store, tmp_path):
     store.delete_below("uploads", 8)
     assert list(tmp_path.iterdir()) == []
+
+
+async def test_the_read_order_covers_appended_records_after_one_scan(store, scan_records):
+    store.append(KEY, LATER | (newest := {compute_digest(b"newest"): b"newest"}))
+    restarted, digests = SegmentStore(store.directory), [*newest, *LATER, *list(RECORDS)[:2]]
+    assert restarted.read_unflushed(KEY, LATER) == LATER
+    order = await UploadStore(restarted).find_read_order(np.full(4, 7), np.array(digests, "V32"))
+    assert order.tolist() == [2, 3, 1, 0]
+    scan_records.assert_called_once()
+
+
+def test_a_record_is_missing_unless_a_sorted_or_new_copy_is_undamaged(monkeypatch):
+    monkeypatch.setattr(index, "_DIGESTS_PER_STEP", 4)
+    intact, damaged, rewritten, new = list(RECORDS)[:4]
+    absent = [bytes(32), b"\xff" * 32]
+    assert index.SegmentIndex((0, 0, 0, 0), {}).select_missing(absent) == set(absent)
+    known = index.SegmentIndex((0, 0, 0, 0), {intact: (1, 1), damaged: (2, 1), rewritten: (3, 1)})
+    known.add_locations({rewritten: (4, 1), new: (5, 1)})
+    known.damaged_offsets |= {2, 3}
+    assert known.select_missing([*absent, intact, new, rewritten, damaged]) == {*absent, damaged}
