@@ -234,13 +234,18 @@ def encode_canonical(upload: Upload) -> bytes:
         magic, counts = _CANONICAL_MAGIC_WITH_MEAN, (*counts, upload.unlabelled_count)
     parts = [
         _CANONICAL_HEADER.pack(magic, upload.dimension, class_count, len(upload.tags)),
-        struct.pack(f"<{class_count}B{len(counts)}I", *upload.classes, *counts),
+        _create_count_struct(class_count, len(counts)).pack(*upload.classes, *counts),
     ]
     for text in itertools.chain([upload.space], *sorted(upload.tags.items())):
         encoded = text.encode()
         parts += (_STRING_LENGTH.pack(len(encoded)), encoded)
     parts += (upload.prototypes, upload.unlabelled_mean)
     return b"".join(parts)
+
+
+@functools.cache
+def _create_count_struct(class_count: int, row_count: int) -> struct.Struct:
+    return struct.Struct(f"<{class_count}B{row_count}I")
 
 
 def decode_canonical(payload: bytes) -> Upload:
@@ -250,14 +255,14 @@ def decode_canonical(payload: bytes) -> Upload:
         offset = _CANONICAL_HEADER.size
         has_mean = magic == _CANONICAL_MAGIC_WITH_MEAN
         row_count = class_count + has_mean
-        numbers = struct.unpack_from(f"<{class_count}B{row_count}I", payload, offset)
+        numbers = _create_count_struct(class_count, row_count).unpack_from(payload, offset)
         offset += class_count + 4 * row_count
         texts = []
         for _ in range(1 + 2 * tag_count):
-            (size_bytes,) = _STRING_LENGTH.unpack_from(payload, offset)
-            offset += _STRING_LENGTH.size + size_bytes
-            texts.append(_decode_shared_text(payload[offset - size_bytes : offset]))
-    except struct.error as error:
+            start = offset + 2
+            offset = start + payload[offset] + (payload[offset + 1] << 8)
+            texts.append(_decode_shared_text(payload[start:offset]))
+    except (struct.error, IndexError) as error:
         raise ValueError(f"canonical upload is truncated: {error}") from None
     is_known_format = numbers[-1] > 0 if has_mean else magic == _CANONICAL_MAGIC
     if not is_known_format or len(payload) - offset != 4 * row_count * dimension:
