@@ -20,6 +20,15 @@ def may_maintain(node: Node) -> bool:
     return is_following(node) and not node.sites.lifecycle.should_defer_maintenance()
 
 
+def may_repair(node: Node) -> bool:
+    """A repair that has begun is not deferred, because the node is not ready until its end.
+
+    The first one after a crash reads whole segments, so it waits for the blends that are due.
+    """
+    has_begun = bool(node.replication.replicator.replica.unrepaired_keys)
+    return is_following(node) if has_begun else may_maintain(node)
+
+
 class ConditionPublisher:
     def __init__(self, node: Node) -> None:
         self._node = node

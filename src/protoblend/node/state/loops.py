@@ -63,14 +63,8 @@ async def start_node(node: Node) -> list[Loop]:
 
 def _create_maintenance_loops(node: Node) -> list[Loop]:
     """Return an aggregator's loops whose work grows with the fleet."""
-
     may_maintain = functools.partial(conditions.may_maintain, node)
-
-    def may_repair() -> bool:
-        # The node is not ready until this repair has ended, so it is not deferred.
-        is_urgent = replication.replicator.replica.get_repair_reason() is not None
-        return conditions.is_following(node) if is_urgent else may_maintain()
-
+    may_repair = functools.partial(conditions.may_repair, node)
     replication = node.replication
     return [
         run_periodically(replication.checkpointer.maintain_log, 1.0, may_maintain),
