@@ -56,14 +56,6 @@ class BlendApi:
         self.fetches.refuse_slow_fetches()
         self.rounds.maintain_requests()
 
-    def exchange_messages(self) -> None:
-        """Advance the polls now, instead of in the next iterations of the loop."""
-        self.polls.send_urgent_checks()
-        self.rounds.send_checks()
-        self.channel.exchange_messages()
-        # The results of checks can request blends.
-        self.channel.exchange_messages()
-
     def _handle_message(self, message: messages.StateMessage) -> None:
         if isinstance(message, messages.RoundChecks):
             self.rounds.answer_requests(message)

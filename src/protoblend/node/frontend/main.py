@@ -6,7 +6,6 @@ It holds site connections and no cluster state, so losing it costs its clients o
 import asyncio
 import contextlib
 import gc
-import math
 import socket
 import sys
 import time
@@ -47,19 +46,11 @@ _MAX_CONNECTION_SHARE = 1.1
 _ACCEPT_DELAY_SECONDS = 0.002
 # In case the front ends that should accept are paused or full.
 _RESERVE_ACCEPT_DELAY_SECONDS = 0.5
-# Leaves handshakes a tenth of the process's time at most.
-_FLOODED_HANDSHAKE_DELAY_SECONDS = 0.05
-# A large fleet's standby connections can wait until the sites that poll have their blends.
-_DELIVERY_HANDSHAKE_DELAY_SECONDS = 0.004
-# Until this long after a delivery, none is shed early: its site could then not leave a paused node.
-_DELIVERY_MARGIN_SECONDS = 5.0
 # From this many connections on, the sockets are polled at an interval, until half are left.
 _MIN_BATCHED_CONNECTION_COUNT = 4096
 _POLLER_INTERVAL_SECONDS = 0.05
 # A connection with a waiting poll has about 35 of Python's memory blocks.
 _BLOCKS_PER_CONNECTION = 50
-# Between two exchanges with the state process during a series of handshakes.
-_EXCHANGE_INTERVAL_SECONDS = 0.008
 _PROBES_PER_STEP = 256
 
 
@@ -68,7 +59,6 @@ class FrontEndServer:
         self._tls = load_public_key_pair(bundle)
         self._key_version = 0
         self._probe_task: asyncio.Task[None] | None = None
-        self._exchange_time = self._delivery_time = -math.inf
         self._connections: dict[HttpConnection, None] = {}
         self._state = StateClient(self._handle_status)
         self._admission = UploadAdmission()
@@ -113,10 +103,6 @@ class FrontEndServer:
                 await collector.collect_old_objects(2 * initial_block_count + block_count)
 
     def _start_connection(self, accepted: socket.socket) -> None:
-        # A poll takes several messages, each of which would wait for an iteration's handshakes.
-        if (now := time.monotonic()) > self._exchange_time + _EXCHANGE_INTERVAL_SECONDS:
-            self._exchange_time = now
-            self._blends.exchange_messages()
         connection = HttpConnection(self._handle_request, self._connections, self._limits)
         transport = TlsTransport(connection, self._tls.context, self._poller, accepted)
         if not transport.is_closing():
@@ -159,19 +145,10 @@ class FrontEndServer:
         is_above_share = count > _MAX_CONNECTION_SHARE * status.mean_connection_count + 2
         if not status.is_accepting:
             listener.accept_delay_seconds = _RESERVE_ACCEPT_DELAY_SECONDS
-        elif is_above_share and not status.overload_seconds:
+        elif is_above_share:
             listener.accept_delay_seconds = _ACCEPT_DELAY_SECONDS
         else:
             listener.accept_delay_seconds = 0.0
-        listener.handshake_delay_seconds = max(
-            self._admission.is_flooded * _FLOODED_HANDSHAKE_DELAY_SECONDS,
-            self._blends.is_delivering * _DELIVERY_HANDSHAKE_DELAY_SECONDS,
-        )
-        now = time.monotonic()
-        if self._blends.is_delivering:
-            self._delivery_time = now
-        is_after_delivery = now < self._delivery_time + _DELIVERY_MARGIN_SECONDS
-        listener.overload_seconds = math.inf if is_after_delivery else status.overload_seconds
         if count >= _MIN_BATCHED_CONNECTION_COUNT:
             self._poller.interval_seconds = _POLLER_INTERVAL_SECONDS
         elif count < _MIN_BATCHED_CONNECTION_COUNT / 2:

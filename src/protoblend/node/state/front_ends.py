@@ -5,7 +5,6 @@ them than the node has cores, and only the emptiest accept. See journal/front-en
 """
 
 import asyncio
-import contextlib
 import math
 import os
 import secrets
@@ -51,11 +50,7 @@ _MAX_CONNECTIONS_PER_SITE = 2
 _MIN_ACCEPTING_COUNT = 2
 # A front end keeps accepting until it has this many more connections than another.
 _ACCEPTING_STEP_COUNT = 1024
-# A front end with this many connections has work for a core after each close.
-_MIN_BUSY_CONNECTION_COUNT = 2048
-# Linux divides a process's share of a core by this for each step of niceness.
-_WEIGHT_RATIO = 1.25
-# An overload ends after this long without a deferred handshake.
+# An overload ends after this long without a shed connection.
 _OVERLOAD_TIMEOUT_SECONDS = 5.0
 
 CallHandler = Callable[[SiteCall, messages.Call], None]
@@ -95,8 +90,7 @@ class FrontEnd:
         )
         # None until the process serves.
         self.report: messages.FrontEndReport | None = None
-        self.deferral_time = -math.inf
-        self._extra_niceness = 0
+        self.overload_time = -math.inf
         self._handle_call = handle_call
         self._metrics = metrics
         self._calls: dict[int, SiteCall] = {}
@@ -109,13 +103,6 @@ class FrontEnd:
         """Also kills the process if it has left too many statuses unanswered."""
         self.channel.send_message(status)
         self.process.count_ping()
-
-    def lower_priority(self, extra_niceness: int) -> None:
-        """Raise the niceness to that much above its initial one. Lowering it needs privileges."""
-        if self.report and (step := extra_niceness - self._extra_niceness) > 0:
-            self._extra_niceness, pid = extra_niceness, self.process.pid
-            with contextlib.suppress(ProcessLookupError):
-                os.setpriority(os.PRIO_PROCESS, pid, os.getpriority(os.PRIO_PROCESS, pid) + step)
 
     def send_reply(self, call_id: int, reply: messages.Reply) -> None:
         del self._calls[call_id]
@@ -139,8 +126,8 @@ class FrontEnd:
                 self._calls.pop(message.call_id).end()
         else:
             self.report = message
-            if "deferred" in message.new_connection_counts:
-                self.deferral_time = time.monotonic()
+            if message.new_connection_counts.keys() >= {"deferred", "shed"}:
+                self.overload_time = time.monotonic()
             for outcome, count in message.new_connection_counts.items():
                 self._metrics.connections.labels(outcome).inc(count)
             for code, count in message.refusal_counts.items():
@@ -163,7 +150,6 @@ class FrontEndPool:
         self._initial_count = self._count = choose_front_end_count(bundle.config)
         self._has_grown = asyncio.Event()
         self._cpu_count = get_cpu_count()
-        self._overload_start_time = time.monotonic()
         self._handle_call = handle_call
         self._metrics = metrics
         self._delivery = delivery
@@ -204,7 +190,6 @@ class FrontEndPool:
     ) -> None:
         """`record` is that of the open round, if it is known."""
         self._add_front_ends(site_count)
-        self._limit_cpu_share()
         accepting = self._choose_accepting_front_ends()
         status = messages.Status(
             record.round if record else -1,
@@ -217,12 +202,11 @@ class FrontEndPool:
             key_version=self._key_version,
             is_cut_off=is_cut_off,
             closes_at=record.closes_at if record else 0.0,
-            overload_seconds=self._measure_overload_seconds(),
             is_full=self._count_full_front_ends() >= self._count,
         )
         if accepting and not self._is_draining:
             process_count = min(len(accepting), self._cpu_count)
-            resize_backlog(self._listener, status.overload_seconds, process_count)
+            resize_backlog(self._listener, process_count, is_overloaded=self._is_overloaded())
         for front_end in self._front_ends:
             is_accepting = front_end in accepting or not front_end.report
             front_end.send_status(msgspec.structs.replace(status, is_accepting=is_accepting))
@@ -255,17 +239,6 @@ class FrontEndPool:
             self._count = count
             self._has_grown.set()
 
-    def _limit_cpu_share(self) -> None:
-        """However many front ends the descriptors need, they compete like one for each core.
-
-        Otherwise they starve the kernel after a close. See journal/delivery-path.md.
-        """
-        counts = (front_end.connection_count for front_end in self._front_ends)
-        busy_count = sum(count >= _MIN_BUSY_CONNECTION_COUNT for count in counts)
-        extra_niceness = round(math.log(max(busy_count / self._cpu_count, 1), _WEIGHT_RATIO))
-        for front_end in self._front_ends:
-            front_end.lower_priority(extra_niceness)
-
     def _choose_accepting_front_ends(self) -> list[FrontEnd]:
         """Each new connection wakes all of these."""
         serving = [front_end for front_end in self._front_ends if front_end.report]
@@ -274,11 +247,9 @@ class FrontEndPool:
         serving.sort(key=lambda front_end: front_end.connection_count // _ACCEPTING_STEP_COUNT)
         return serving[: max(self._cpu_count, _MIN_ACCEPTING_COUNT)]
 
-    def _measure_overload_seconds(self) -> float:
-        now = time.monotonic()
-        if all(now - each.deferral_time > _OVERLOAD_TIMEOUT_SECONDS for each in self._front_ends):
-            self._overload_start_time = now
-        return now - self._overload_start_time
+    def _is_overloaded(self) -> bool:
+        min_time = time.monotonic() - _OVERLOAD_TIMEOUT_SECONDS
+        return any(front_end.overload_time > min_time for front_end in self._front_ends)
 
     async def run_front_ends(self) -> NoReturn:
         started_count = 0

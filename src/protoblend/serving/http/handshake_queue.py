@@ -1,71 +1,58 @@
-"""Decides which of the connections that an overloaded process has deferred get a handshake.
+"""The connections that wait for a handshake in an overloaded process.
 
-The newest is the safest, because a client with a short timeout may leave during its handshake. But
-then the oldest are shed until the overload ends, and the node idles while their clients back off.
-So as many as the process can serve get a reservation for a later handshake. A client with a short
-timeout has left by then. See journal/restart-handshakes.md.
+The newest is served first, because its client is the least likely to leave during the handshake.
+The queue keeps as many as the process can serve in a few seconds, so that the process has work
+while the last shed clients back off. See journal/restart-handshakes.md.
 """
 
 import collections
-import heapq
 import math
-import random
 import socket
 
-# A reserved connection goes ahead of all others once it has waited for a random time in this range.
-# With a constant, clients whose timeout is slightly longer would waste nearly every handshake.
-_RESERVATION_DELAYS_SECONDS = 4.5, 7.5
-# If it is still waiting this much later, it expires.
-_MAX_LAG_SECONDS = 1.5
-# There is one reservation for each handshake of about this period, which leaves a fifth of the
-# handshakes to new connections.
+from protoblend.protocol.limits import MIN_SHED_DELAY_SECONDS
+from protoblend.serving.http.tcp_info import TICK_SECONDS
+
+# The queue keeps one connection for each handshake of about this period.
 _RATE_PERIOD_SECONDS = 5.0
+# An older connection goes first. It would otherwise time out, and return when the process idles.
+# The limit sweeps this range: with a constant, clients whose timeout is slightly longer would leave
+# during nearly every handshake.
+_MIN_DUE_SECONDS, _MAX_DUE_SECONDS = 4.5, 7.5
+# A shorter queue is not overload, however long its connections have waited.
+_MIN_OVERLOAD_LENGTH = 32
 
 
 class HandshakeQueue:
     """All times are monotonic. The caller closes the connections that it takes."""
 
     def __init__(self) -> None:
-        # Oldest first, each with the time at which it expires.
-        self._unreserved = collections.deque[tuple[float, socket.socket]]()
-        # A heap by the time at which each is due. The identity breaks a tie.
-        self._reserved: list[tuple[float, int, socket.socket]] = []
+        # Oldest first, each with its arrival time.
+        self._connections = collections.deque[tuple[float, socket.socket]]()
         # Decays exponentially.
         self._handshake_count = self._handshake_time = 0.0
 
     def __bool__(self) -> bool:
-        return bool(self._unreserved or self._reserved)
+        return bool(self._connections)
 
     def count_handshake(self, now: float) -> None:
         decay = math.exp((self._handshake_time - now) / _RATE_PERIOD_SECONDS)
         self._handshake_count, self._handshake_time = self._handshake_count * decay + 1, now
 
-    def add_connection(
-        self, connection: socket.socket, arrival_time: float, timeout_seconds: float
-    ) -> None:
-        """Without a reservation, `connection` expires `timeout_seconds` after its arrival."""
-        if len(self._reserved) < self._handshake_count:
-            due_time = arrival_time + random.uniform(*_RESERVATION_DELAYS_SECONDS)
-            heapq.heappush(self._reserved, (due_time, id(connection), connection))
-        else:
-            self._unreserved.append((arrival_time + timeout_seconds, connection))
+    def add_connection(self, connection: socket.socket, arrival_time: float) -> None:
+        self._connections.append((arrival_time, connection))
 
     def has_due_connection(self, now: float) -> bool:
-        return bool(self._reserved) and self._reserved[0][0] < now
-
-    def take_expired_connection(self, now: float) -> socket.socket | None:
-        if self._unreserved and self._unreserved[0][0] < now:
-            return self._unreserved.popleft()[1]
-        if self.has_due_connection(now - _MAX_LAG_SECONDS):
-            return heapq.heappop(self._reserved)[2]
-        return None
+        due_seconds = _MAX_DUE_SECONDS - now % (_MAX_DUE_SECONDS - _MIN_DUE_SECONDS)
+        return bool(self._connections) and now - self._connections[0][0] > due_seconds
 
     def take_next_connection(self, now: float) -> socket.socket:
-        """Return a due connection, or else the newest unreserved one, or else the next due."""
-        if self._unreserved and not self.has_due_connection(now):
-            return self._unreserved.pop()[1]
-        return heapq.heappop(self._reserved)[2]
+        connections = self._connections
+        return (connections.popleft() if self.has_due_connection(now) else connections.pop())[1]
 
-    def take_oldest_connection(self) -> socket.socket:
-        """Return the oldest unreserved connection, or else any."""
-        return self._unreserved.popleft()[1] if self._unreserved else self._reserved.pop()[2]
+    def take_excess_connection(self, now: float) -> socket.socket | None:
+        """Return the oldest connection if it is beyond the process's capacity."""
+        is_excess = (
+            len(self._connections) > max(self._handshake_count, _MIN_OVERLOAD_LENGTH)
+            and now - self._connections[0][0] > MIN_SHED_DELAY_SECONDS + TICK_SECONDS
+        )
+        return self._connections.popleft()[1] if is_excess else None

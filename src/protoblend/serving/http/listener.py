@@ -10,7 +10,6 @@ import collections
 import contextlib
 import errno
 import logging
-import math
 import resource
 import select
 import socket
@@ -22,41 +21,26 @@ from urllib.parse import urlsplit
 import aiofastnet
 
 from protoblend.config.node import ConfigError, NodeConfig
-from protoblend.protocol.limits import MIN_SHED_DELAY_SECONDS
 from protoblend.runtime.tasks import spawn_task
 from protoblend.runtime.tls import start_tls_server
 from protoblend.serving.http.handshake_queue import HandshakeQueue
 from protoblend.serving.http.poller import SocketPoller
-from protoblend.serving.http.tcp_info import ESTABLISHED, TICK_SECONDS, read_tcp_info
+from protoblend.serving.http.tcp_info import ESTABLISHED, read_tcp_info
 
 logger = logging.getLogger(__name__)
 
 # The kernel lowers this to net.core.somaxconn.
 _BACKLOG = 65535
 # A process empties the backlog within `_DEFERRAL_DELAY_SECONDS`, and deferring and shedding a
-# connection costs a tenth of a handshake. In a lasting overload that would take all of its time, so
-# the backlog then has this length for each process. The kernel drops the other attempts.
+# connection costs a tenth of a handshake. While the node sheds, that would waste much of its time,
+# so the backlog then has this length for each process. The kernel drops the other attempts.
 _SHORT_BACKLOG_LENGTH = 320
-_MIN_LASTING_OVERLOAD_SECONDS = 2.0
-# A handshake takes 0.5 ms with X25519, and 5 ms where the client prefers P-384.
-_MAX_HANDSHAKES_PER_ITERATION = 32
-# On a slow or shared core, that many would delay requests on open connections until they time out.
-_MAX_SECONDS_PER_ITERATION = 0.04
-# Closing a connection without a handshake takes 0.03 ms.
-_MAX_REJECTIONS_PER_ITERATION = 1024
-# A shorter backlog is not overload, however long its connections have waited.
-_MIN_OVERLOAD_BACKLOG_LENGTH = 32
-# Under overload, a connection that has waited this long gives way to all newer ones.
+# Between two steps, the process serves its open connections.
+_STEP_SECONDS = 0.01
+# A connection that has waited this long gives way to all newer ones.
 _DEFERRAL_DELAY_SECONDS = 0.2
-# A deferred connection keeps the node busy while other clients back off, but only a shed one tells
-# its client to open no second connection. So the wait grows with the overload's duration, as the
-# clients' backoff does, and stays below their connect timeout. See journal/restart-handshakes.md.
-_HANDSHAKE_DELAY_FRACTION = 1 / 3
-_MAX_HANDSHAKE_DELAY_SECONDS = 8.0
-# A process that leaves the backlog to others checks this often whether it is empty.
-_DEFERRED_RETRY_SECONDS = 0.01
-# Deferred connections leave this many descriptors to the others.
-_UNDEFERRED_FILE_COUNT = 512
+# Between two handshakes, which therefore get most of the time, however many connections arrive.
+_MAX_DEFERRAL_COUNT = 4
 _DEFER_ACCEPT_SECONDS = 3
 _RETRY_SECONDS = 0.5
 # Descriptors that stay free for files and for connections to other processes.
@@ -109,9 +93,8 @@ async def bind_socket(host: str, port: int) -> socket.socket:
         await asyncio.sleep(_BIND_RETRY_SECONDS)
 
 
-def resize_backlog(server: socket.socket, overload_seconds: float, process_count: int) -> None:
-    is_lasting = overload_seconds > _MIN_LASTING_OVERLOAD_SECONDS
-    server.listen(_SHORT_BACKLOG_LENGTH * process_count if is_lasting else _BACKLOG)
+def resize_backlog(server: socket.socket, process_count: int, *, is_overloaded: bool) -> None:
+    server.listen(_SHORT_BACKLOG_LENGTH * process_count if is_overloaded else _BACKLOG)
 
 
 def serve_protocol(
@@ -150,13 +133,11 @@ class Listener:
     ) -> None:
         # New connections are left to other processes for this long.
         self.accept_delay_seconds = 0.0
-        # If not zero, handshakes start one at a time, each after this delay.
-        self.handshake_delay_seconds = 0.0
-        # For how long the node has been deferring connections.
-        self.overload_seconds = 0.0
         self._counts = collections.Counter[str]()
         self._queue = HandshakeQueue()
-        self._is_serving_deferred = False
+        # Until this monotonic time, the process serves only `_queue`.
+        self._resume_time = 0.0
+        self._is_full = False
         self._server = server
         self._server.setblocking(False)
         if uses_tls:
@@ -168,9 +149,8 @@ class Listener:
         self._start_connection = start_connection
         self._uses_tls = uses_tls
         self._max_descriptor = get_max_connection_count()
-        self._max_deferred_descriptor = self._max_descriptor - _UNDEFERRED_FILE_COUNT
         self._loop = asyncio.get_running_loop()
-        self._watch_socket()
+        self._watch_socket(select.EPOLLIN)
 
     def take_counts(self) -> dict[str, int]:
         """Return how many connections were accepted, deferred and shed since the previous call."""
@@ -180,133 +160,97 @@ class Listener:
 
     def close(self) -> None:
         if self._server.fileno() >= 0:
-            self._poller.watch_socket(self._server.fileno(), self, 0)
+            self._watch_socket(0)
             self._server.close()
         while self._queue:
-            self._shed_connection(self._queue.take_oldest_connection())
+            self._shed_connection(self._queue.take_next_connection(0))
 
     def handle_event(self) -> None:
-        if delay_seconds := max(self.accept_delay_seconds, self.handshake_delay_seconds):
-            self._pause_accepting(delay_seconds)
+        if self.accept_delay_seconds:
+            self._schedule_step(self.accept_delay_seconds)
         else:
-            self._accept_connections()
+            self._run_step()
 
-    def _watch_socket(self) -> None:
-        self._poller.watch_socket(self._server.fileno(), self, select.EPOLLIN)
+    def _watch_socket(self, events: int) -> None:
+        self._poller.watch_socket(self._server.fileno(), self, events)
 
-    def _pause_accepting(self, seconds: float) -> None:
-        self._poller.watch_socket(self._server.fileno(), self, 0)
-        self._loop.call_later(seconds, self._resume_accepting)
+    def _schedule_step(self, delay_seconds: float) -> None:
+        self._watch_socket(0)
+        self._loop.call_later(delay_seconds, self._run_step)
 
-    def _resume_accepting(self) -> None:
+    def _run_step(self) -> None:
+        """Start handshakes for `_STEP_SECONDS`, and at least one if a connection waits."""
         if self._server.fileno() < 0:
             return
-        if self._queue or self._has_free_descriptor():
-            self._watch_socket()
-            self._accept_connections()
+        start_time = time.monotonic()
+        while connection := self._queue.take_excess_connection(start_time):
+            self._shed_connection(connection)
+        self._is_full = self._is_full and not self._has_free_descriptor()
+        may_accept = not self._queue or start_time >= self._resume_time
+        if may_accept:
+            self._resume_time = start_time + self.accept_delay_seconds
+        while connection := self._take_next_connection(may_accept=may_accept):
+            self._counts["accepted"] += 1
+            with contextlib.suppress(OSError):
+                self._start_connection(connection)
+            self._queue.count_handshake(now := time.monotonic())
+            if now > start_time + _STEP_SECONDS:
+                break
+        if self._queue or self._is_full:
+            self._schedule_step(0 if self._queue else _RETRY_SECONDS)
         else:
-            self._loop.call_later(_RETRY_SECONDS, self._resume_accepting)
+            self._watch_socket(select.EPOLLIN)
+
+    def _take_next_connection(self, *, may_accept: bool) -> socket.socket | None:
+        may_accept = may_accept and not self._queue.has_due_connection(time.monotonic())
+        return (may_accept and self._take_recent_connection()) or self._take_deferred_connection()
+
+    def _take_recent_connection(self) -> socket.socket | None:
+        """Defer the connections of the backlog that have waited long, and return the next.
+
+        The backlog is served oldest first, so under overload every handshake would be for a client
+        that is about to time out, and the node would serve nobody.
+        """
+        for _ in range(_MAX_DEFERRAL_COUNT):
+            if (connection := self._accept_connection()) is None or not self._uses_tls:
+                return connection
+            state, _, delay_milliseconds = read_tcp_info(connection)
+            if state != ESTABLISHED:
+                self._shed_connection(connection)
+            elif (delay_seconds := delay_milliseconds / 1000) > _DEFERRAL_DELAY_SECONDS:
+                self._counts["deferred"] += 1
+                self._queue.add_connection(connection, time.monotonic() - delay_seconds)
+            else:
+                return connection
+        return None
+
+    def _take_deferred_connection(self) -> socket.socket | None:
+        while self._queue:
+            connection = self._queue.take_next_connection(time.monotonic())
+            if read_tcp_info(connection)[0] == ESTABLISHED:
+                return connection
+            self._shed_connection(connection)
+        return None
+
+    def _accept_connection(self) -> socket.socket | None:
+        if self._is_full:
+            return None
+        try:
+            connection = self._server.accept()[0]
+        except (BlockingIOError, ConnectionAbortedError):
+            return None
+        except OSError as error:
+            logger.warning("cannot accept a connection: %s", error.strerror)
+            self._is_full = True
+            return None
+        self._is_full = connection.fileno() >= self._max_descriptor
+        return connection
 
     def _has_free_descriptor(self) -> bool:
         """Return whether a new connection would get one that is not reserved."""
         with contextlib.suppress(OSError), self._server.dup() as duplicate:
             return duplicate.fileno() < self._max_descriptor
         return False
-
-    def _accept_connections(self) -> None:
-        now = time.monotonic()
-        backlog_length = read_tcp_info(self._server)[1] if self._uses_tls else math.inf
-        if not backlog_length:
-            return
-        # A request takes several iterations, and waits for the handshakes of each.
-        is_short = backlog_length < _MIN_OVERLOAD_BACKLOG_LENGTH
-        is_paced = is_short or self.handshake_delay_seconds or self._queue.has_due_connection(now)
-        max_count = 1 if is_paced else _MAX_HANDSHAKES_PER_ITERATION
-        for _ in range(_MAX_REJECTIONS_PER_ITERATION):
-            try:
-                connection = self._server.accept()[0]
-                if self._queue and connection.fileno() >= self._max_deferred_descriptor:
-                    # The new connection takes the descriptor of the oldest deferred one.
-                    self._shed_connection(self._queue.take_oldest_connection())
-                    with connection:
-                        connection = connection.dup()
-            except (BlockingIOError, ConnectionAbortedError):
-                return
-            except OSError as error:
-                logger.warning("cannot accept a connection: %s", error.strerror)
-                self._pause_accepting(_RETRY_SECONDS)
-                return
-            if self._uses_tls and not self._admit_handshake(connection):
-                continue
-            is_full = connection.fileno() >= self._max_descriptor
-            self._start_handshake(connection)
-            if is_full:
-                self._pause_accepting(_RETRY_SECONDS)
-            max_count -= 1
-            if is_full or not max_count or time.monotonic() > now + _MAX_SECONDS_PER_ITERATION:
-                return
-
-    def _admit_handshake(self, connection: socket.socket) -> bool:
-        """Return False after shedding or deferring `connection`.
-
-        The backlog is served oldest first, so under overload every handshake would be for a client
-        that is about to time out, and the node would serve nobody.
-        """
-        state, _, delay_milliseconds = read_tcp_info(connection)
-        delay_seconds = delay_milliseconds / 1000
-        has_spare_descriptors = connection.fileno() < self._max_deferred_descriptor
-        if state != ESTABLISHED:
-            self._shed_connection(connection)
-        elif read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH:
-            return True
-        elif delay_seconds > (
-            _MAX_HANDSHAKE_DELAY_SECONDS if has_spare_descriptors else MIN_SHED_DELAY_SECONDS
-        ):
-            self._shed_connection(connection)
-        elif delay_seconds > _DEFERRAL_DELAY_SECONDS and has_spare_descriptors:
-            self._defer_connection(connection, time.monotonic() - delay_seconds)
-        else:
-            return True
-        return False
-
-    def _defer_connection(self, connection: socket.socket, arrival_time: float) -> None:
-        self._counts["deferred"] += 1
-        if not self._is_serving_deferred:
-            self._is_serving_deferred = True
-            self._loop.call_soon(self._serve_deferred_connections)
-        seconds = max(_HANDSHAKE_DELAY_FRACTION * self.overload_seconds, MIN_SHED_DELAY_SECONDS)
-        timeout_seconds = min(seconds, _MAX_HANDSHAKE_DELAY_SECONDS) + TICK_SECONDS
-        self._queue.add_connection(connection, arrival_time, timeout_seconds)
-
-    def _serve_deferred_connections(self) -> None:
-        """Shed the expired ones. Start the due ones, and others if the backlog is empty."""
-        now, queue = time.monotonic(), self._queue
-        while connection := queue.take_expired_connection(now):
-            self._shed_connection(connection)
-        max_count = count = 1 if self.handshake_delay_seconds else _MAX_HANDSHAKES_PER_ITERATION
-        while (
-            count
-            and queue
-            and time.monotonic() < now + _MAX_SECONDS_PER_ITERATION
-            and (queue.has_due_connection(now) or not read_tcp_info(self._server)[1])
-        ):
-            connection = queue.take_next_connection(now)
-            if read_tcp_info(connection)[0] == ESTABLISHED:
-                self._start_handshake(connection)
-                count -= 1
-            else:
-                self._shed_connection(connection)
-        self._is_serving_deferred = bool(queue)
-        if queue:
-            seconds = min(self.accept_delay_seconds, _DEFERRED_RETRY_SECONDS) * (count == max_count)
-            delay_seconds = max(seconds, self.handshake_delay_seconds)
-            self._loop.call_later(delay_seconds, self._serve_deferred_connections)
-
-    def _start_handshake(self, connection: socket.socket) -> None:
-        self._counts["accepted"] += 1
-        self._queue.count_handshake(time.monotonic())
-        with contextlib.suppress(OSError):
-            self._start_connection(connection)
 
     def _shed_connection(self, connection: socket.socket) -> None:
         self._counts["shed"] += 1

@@ -10,14 +10,11 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from protoblend.node.compute.server import _LIVE_ROUND_NICENESS
-from protoblend.node.frontend.main import _NICENESS
 from protoblend.node.state import front_ends
 from protoblend.node.state.front_ends import FrontEnd, FrontEndPool
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.supervisor import ChildProcess
 from tests.support.cluster import wait_until
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.mark.parametrize(
@@ -81,7 +78,7 @@ def send_statuses(monkeypatch):
         bundle = Mock(config=Mock(front_end_count=front_end_count, aggregators=[]))
         pool = FrontEndPool(bundle, None, None, Mock())
         pool._listener = Mock()
-        pool._front_ends = [Mock(connection_count=n, deferral_time=-99) for n in connection_counts]
+        pool._front_ends = [Mock(connection_count=n, overload_time=-99) for n in connection_counts]
         options = {"is_outage_shared": False, "is_cut_off": False}
         pool.send_statuses(None, None, frozenset(), site_count=site_count, **options)
         return pool, [each.send_status.call_args.args[0] for each in pool._front_ends]
@@ -119,38 +116,3 @@ def test_a_node_is_full_only_if_it_can_add_no_front_end(
     send_statuses, connection_counts, site_count, expected
 ):
     assert {each.is_full for each in send_statuses(connection_counts, site_count)[1]} == {expected}
-
-
-@pytest.mark.parametrize(
-    ("connection_counts", "expected"), [([9000] * 4, 0), ([100] * 24, 0), ([9000] * 24 + [0], 8)]
-)
-def test_many_busy_front_ends_weigh_as_much_as_one_for_each_core(
-    send_statuses, connection_counts, expected
-):
-    pool, _ = send_statuses(connection_counts)
-    assert {each.lower_priority.call_args.args for each in pool._front_ends} == {(expected,)}
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="computation_delays_receipts: the kernel's threads leave the front ends a sixth of "
-    "the cores, which they spend on blends",
-)
-def test_a_large_node_leaves_cpu_time_for_uploads_while_it_computes(send_statuses):
-    """Receipts kept up in no run with under 0.3 of a core. See journal/delivery-path.md."""
-    pool, _ = send_statuses([9000] * 24)
-    extra_values = [each.lower_priority.call_args.args[0] for each in pool._front_ends]
-    weight = sum(front_ends._WEIGHT_RATIO ** -(_NICENESS + extra) for extra in extra_values)
-    kernel_weight = 4 * front_ends._WEIGHT_RATIO**-_LIVE_ROUND_NICENESS
-    with check_promise():
-        assert weight / (weight + kernel_weight) > 0.3
-
-
-async def test_the_niceness_of_a_front_end_only_rises():
-    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as child:
-        front_end = FrontEnd(ChildProcess("front end", child.pid, Mock()), None, None, 1)
-        front_end.report = messages.FrontEndReport(0, {})
-        for extra_niceness in (2, 3, 3, 1):
-            front_end.lower_priority(extra_niceness)
-        assert os.getpriority(os.PRIO_PROCESS, child.pid) == min(os.nice(0) + 3, 19)

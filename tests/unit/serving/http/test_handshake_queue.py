@@ -24,8 +24,8 @@ def simulate_recovery(client_count, timeout_seconds, max_backoff_seconds):
     while arrivals or queue:
         now += 1 / RATE
         while arrivals and arrivals[0] <= now:
-            queue.add_connection((time := heapq.heappop(arrivals),), time, min(8, 1 + now / 3))
-        while connection := queue.take_expired_connection(now):
+            queue.add_connection((time := heapq.heappop(arrivals),), time)
+        while connection := queue.take_excess_connection(now):
             retry(*connection, now)
         while queue:
             (arrival_time,) = queue.take_next_connection(now)
@@ -51,9 +51,17 @@ def test_clients_with_short_timeouts_waste_few_handshakes(timeout_seconds, max_b
     assert simulate_recovery(2000, timeout_seconds, max_backoff_seconds)[1] < 0.15 * 2000
 
 
-def test_a_connection_without_a_reservation_gives_up_its_descriptor_first():
+@pytest.mark.parametrize(
+    ("handshake_count", "seconds", "expected_count"),
+    [(0, 1, 0), (0, 1.1, 68), (60, 1.1, 40), (100, 60, 0)],
+)
+def test_the_oldest_connections_beyond_the_capacity_are_shed(
+    handshake_count, seconds, expected_count
+):
     queue = HandshakeQueue()
-    queue.count_handshake(0)
-    for index in range(3):
-        queue.add_connection(index, 0, 1)
-    assert [queue.take_oldest_connection() for _ in range(3)] == [1, 2, 0]
+    for _ in range(handshake_count):
+        queue.count_handshake(0)
+    for index in range(100):
+        queue.add_connection(index, 0)
+    shed_indexes = iter(lambda: queue.take_excess_connection(seconds), None)
+    assert list(shed_indexes) == list(range(expected_count))
