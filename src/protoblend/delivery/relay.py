@@ -4,9 +4,11 @@ Every message that lets a front end answer passes through here, after the news o
 that this node has applied. A close needs no work for each site.
 """
 
+import asyncio
 import contextlib
 import functools
 import socket
+import time
 from collections.abc import AsyncIterator
 
 from protoblend.control.consensus.follower import LogFollower
@@ -14,6 +16,7 @@ from protoblend.delivery import messages
 from protoblend.delivery.poll_checks import PollChecker
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ProblemError
+from protoblend.rounds.board import get_spacing_seconds
 from protoblend.rounds.clock import RoundClock
 from protoblend.rounds.compute_client import ComputeClient
 from protoblend.rounds.messages import FindBlend, RequestBlends
@@ -52,6 +55,9 @@ class DeliveryRelay:
         # Each front end's channel, and whether it has a backlog.
         self._channels: dict[_Channel, bool] = {}
         self._status = messages.DeliveryStatus()
+        # By round, the sites that the compute process has yet to hear of, and when it may.
+        self._requested_ids: dict[int, list[str]] = {}
+        self._request_time = 0.0
         compute.on_status, compute.on_failure = self.send_status, self._send_to_all
         follower.entry_listeners.append(self._announce_registry_change)
 
@@ -122,8 +128,10 @@ class DeliveryRelay:
             case messages.CheckRoundRequests():
                 spawn_task(self._check_round_requests(channel, message))
             case RequestBlends():
-                # If the compute process ends, the next status withdraws the board.
-                spawn_task(self._compute.call_directly(message, type(None)))
+                if not self._requested_ids:
+                    seconds = self._request_time - time.monotonic()
+                    asyncio.get_running_loop().call_later(seconds, self._request_blends)
+                self._requested_ids.setdefault(message.round, []).extend(message.site_ids)
             case FindBlend():
                 spawn_task(self._find_blend(channel, message))
             case messages.CountBlends() if channel in self._channels:
@@ -134,6 +142,13 @@ class DeliveryRelay:
                     if state and number in state.closed_rounds:
                         seconds = self._clock.get_seconds_since_close(number)
                         self._metrics.observe_close_to_blend(number, seconds, count)
+
+    def _request_blends(self) -> None:
+        """If the compute process ends, the next status withdraws the board."""
+        self._request_time = time.monotonic() + get_spacing_seconds(self._status.boards)
+        while self._requested_ids:
+            request = RequestBlends(*self._requested_ids.popitem())
+            spawn_task(self._compute.call_directly(request, type(None)))
 
     async def _check_polls(self, channel: _Channel, batch: messages.CheckPolls) -> None:
         checks = await self._checker.check_polls(batch)

@@ -6,9 +6,7 @@ A reader uses only the positions that a `BoardStatus` has announced, so the proc
 """
 
 import functools
-import itertools
 import mmap
-import operator
 import os
 import weakref
 from collections.abc import Sequence
@@ -29,6 +27,8 @@ Entries = NDArray[np.int64]
 # belongs at the index `_SPLIT` of the encoded blend.
 _ROW, _OFFSET, _SIZE, _SPLIT, _DEVIATIONS_OFFSET, _DEVIATIONS_SIZE = _COLUMNS = range(6)
 _INTEGER_SIZE_BYTES = 8
+_SPACING_SECONDS_PER_SITE = 5e-7
+_MAX_SPACING_SECONDS = 0.2
 _CACHED_DEVIATIONS_COUNT = 64
 
 
@@ -45,6 +45,15 @@ class BoardStatus(msgspec.Struct, frozen=True):
     def table_size_bytes(self) -> int:
         row_size_bytes = (1 + len(_COLUMNS)) * _INTEGER_SIZE_BYTES + self.site_id_size_bytes
         return max(self.site_count * row_size_bytes, 1)
+
+
+def get_spacing_seconds(boards: Sequence[BoardStatus]) -> float:
+    """Return the time between two statuses of `boards`, or two requests for their blends.
+
+    A status wakes every front end, and a request can cause a call to every other node.
+    """
+    site_count = sum(board.site_count for board in boards)
+    return min(site_count * _SPACING_SECONDS_PER_SITE, _MAX_SPACING_SECONDS)
 
 
 class BoardReader:
@@ -131,8 +140,10 @@ class Board(BoardReader):
     def write_blends(self, blends: Sequence[Blend]) -> Entries:
         """Like `write_tile`, for blends of any spaces."""
         entries = [np.empty((0, len(_COLUMNS)), np.int64)]
-        for _, group in itertools.groupby(blends, operator.attrgetter("fleet_deviations")):
-            part = list(group)
+        parts: dict[FleetDeviations | None, list[Blend]] = {}
+        for blend in blends:
+            parts.setdefault(blend.fleet_deviations, []).append(blend)
+        for part in parts.values():
             rows = self.find_rows([blend.site_id for blend in part])
             entries.append(self.write_tile(EncodedBlends.encode_blends(part), rows))
         return np.concatenate(entries)

@@ -31,6 +31,7 @@ from protoblend.reporting.site_health import read_health_page
 from protoblend.reporting.summaries import Summarizer, SummaryRequest
 from protoblend.reporting.table_loader import TableLoader
 from protoblend.rounds import messages
+from protoblend.rounds.board import get_spacing_seconds
 from protoblend.rounds.inputs import RoundInputs
 from protoblend.rounds.job import RoundJob
 from protoblend.rounds.pool import ComputePool, KernelCheck
@@ -51,9 +52,6 @@ _Request = messages.ComputeCall | queries.Query
 
 _LIVE_ROUND_NICENESS = 1
 _OLD_ROUND_NICENESS = 8
-# Each status wakes every front end, so those of a large round are further apart.
-_STATUS_SPACING_SECONDS_PER_SITE = 5e-7
-_MAX_STATUS_SPACING_SECONDS = 0.2
 _IDLE_SECONDS = 1.0
 
 
@@ -157,9 +155,8 @@ class ComputeServer:
             await self._progress_signal.wait(_IDLE_SECONDS)
             return
         await self.channel.call(status, type(None))
-        self._status, site_count = status, sum(board.site_count for board in status.boards)
-        seconds = site_count * _STATUS_SPACING_SECONDS_PER_SITE
-        await asyncio.sleep(min(seconds, _MAX_STATUS_SPACING_SECONDS))
+        self._status = status
+        await asyncio.sleep(get_spacing_seconds(status.boards))
 
     def _check_version(self) -> str | None:
         state = self._copy.current_state
