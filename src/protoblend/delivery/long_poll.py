@@ -10,6 +10,7 @@ earlier check still holds if that read finds no close and no operator's change.
 
 import asyncio
 import collections
+import functools
 import itertools
 import logging
 import math
@@ -21,6 +22,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from protoblend.delivery import messages
+from protoblend.delivery.check_queue import CheckQueue
 from protoblend.delivery.timers import TimerBuckets
 from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
@@ -139,8 +141,9 @@ class LongPolls:
         self._polls: dict[Poll, None] = {}
         # Each pending poll is in one of the following.
         self._lazy_checks: list[Poll] = []
-        self._urgent_checks: list[Poll] = []
-        self._batches: dict[int, list[Poll]] = {}
+        self._urgent_checks = CheckQueue(functools.partial(self._send_checks, is_lazy=False))
+        # By ID, each with the monotonic time at which it was sent, unless it is lazy.
+        self._batches: dict[int, tuple[float | None, list[Poll]]] = {}
         # Those that wait for a close or for its board, oldest first.
         self._waiting: dict[Poll, None] = {}
         self._boards: dict[int, _OpenBoard] = {}
@@ -212,10 +215,6 @@ class LongPolls:
         polls, self._lazy_checks = self._lazy_checks, []
         self._send_checks(polls, is_lazy=True)
 
-    def send_urgent_checks(self) -> None:
-        polls, self._urgent_checks = self._urgent_checks, []
-        self._send_checks(polls, is_lazy=False)
-
     def handle_message(self, message: messages.PollMessage) -> None:
         match message:
             case messages.PollChecks():
@@ -244,15 +243,12 @@ class LongPolls:
         if poll.is_pending:
             self._waiting.pop(poll, None)
             poll.is_checking = True
-            if not (is_lazy or self._urgent_checks):
-                self._loop.call_soon(self.send_urgent_checks)
-            (self._lazy_checks if is_lazy else self._urgent_checks).append(poll)
+            (self._lazy_checks.append if is_lazy else self._urgent_checks.add_item)(poll)
 
     def _send_checks(self, polls: list[Poll], *, is_lazy: bool) -> None:
         for start in range(0, len(polls), MAX_BATCH_SIZE):
-            batch = self._batches[batch_id := next(self._batch_ids)] = polls[start:][
-                :MAX_BATCH_SIZE
-            ]
+            batch, batch_id = polls[start : start + MAX_BATCH_SIZE], next(self._batch_ids)
+            self._batches[batch_id] = None if is_lazy else time.monotonic(), batch
             items = [
                 (poll.authorization, poll.site_id, poll.checked is _UNCHECKED)
                 for poll in batch
@@ -264,7 +260,10 @@ class LongPolls:
 
     def _apply_checks(self, checks: messages.PollChecks) -> None:
         due_polls, results = [], iter(checks.results)
-        for poll in self._batches.pop(checks.batch_id):
+        send_time, batch = self._batches.pop(checks.batch_id)
+        if send_time is not None:
+            self._urgent_checks.record_answer(send_time)
+        for poll in batch:
             result = _NO_NEWER_ROUND if poll.is_renewal else next(results)
             is_outdated, poll.is_renewal = poll.is_renewal and poll.checked != checks.state, False
             if is_outdated:

@@ -1,12 +1,12 @@
 """`GET /v1/rounds/current`: a front end has these requests checked in batches, and answers them."""
 
-import asyncio
 import functools
 import itertools
 import time
 from collections.abc import Callable
 
 from protoblend.delivery import messages
+from protoblend.delivery.check_queue import CheckQueue
 from protoblend.delivery.long_poll import MAX_BATCH_SIZE, LongPolls
 from protoblend.delivery.watches import NodeWatches
 from protoblend.node.frontend.state_client import (
@@ -30,12 +30,11 @@ class RoundApi:
         polls: LongPolls,
         send_message: Callable[[messages.FrontEndMessage], None],
     ) -> None:
-        self.watches = NodeWatches(polls, self._queue_check)
+        self._checks = CheckQueue(self._send_checks)
+        self.watches = NodeWatches(polls, self._checks.add_item)
         self._state = state
         self._owners = polls.owners
         self._send_message = send_message
-        self._loop = asyncio.get_running_loop()
-        self._unsent_requests: list[Request] = []
         # By ID, oldest first, each with its monotonic deadline.
         self._batches: dict[int, tuple[float, list[Request]]] = {}
         self._batch_ids = itertools.count()
@@ -55,8 +54,7 @@ class RoundApi:
                     if not request.is_finished:
                         state.refuse_request(request, UnavailableError(reason))
 
-    def send_checks(self) -> None:
-        requests, self._unsent_requests = self._unsent_requests, []
+    def _send_checks(self, requests: list[Request]) -> None:
         for start in range(0, len(requests), MAX_BATCH_SIZE):
             batch, batch_id = requests[start : start + MAX_BATCH_SIZE], next(self._batch_ids)
             self._batches[batch_id] = time.monotonic() + CALL_TIMEOUT_SECONDS, batch
@@ -69,7 +67,8 @@ class RoundApi:
         encode_round = functools.cache(
             lambda index, media_type: encode_message(checks.rounds[index], media_type)
         )
-        state, requests = self._state, self._batches.pop(checks.batch_id)[1]
+        state, (deadline, requests) = self._state, self._batches.pop(checks.batch_id)
+        self._checks.record_answer(deadline - CALL_TIMEOUT_SECONDS)
         for request, result in zip(requests, checks.results, strict=True):
             if request.is_finished:
                 continue
@@ -79,11 +78,6 @@ class RoundApi:
             else:
                 state.record_authentication(request, None)
                 state.run_step(request, self._send_round, request, result, encode_round)
-
-    def _queue_check(self, request: Request) -> None:
-        if not self._unsent_requests:
-            self._loop.call_soon(self.send_checks)
-        self._unsent_requests.append(request)
 
     def _send_round(
         self,
