@@ -62,13 +62,19 @@ to 20 ms. The second column is the state from 10 s to 20 s after the onset, in o
   with pauses of 80 ms.
 - **Idle cost:** 5.7% to 6.2% of a core for each node, against 4.9% to 5.3%.
 
+## Short stalls that keep returning
+
+The window covers 4.8 s, so a leader with repeated stalls of under 2 s kept leading. A second window of minutes was first
+rejected, because it would keep a recovered member slow, and so ineligible, for minutes. That holds only if it applies to every
+member. It now counts within one leader's tenure, and marks only that leader: 60 slow samples of 600, and three times as many as
+the majority has. Without that comparison, stalls that every member has in turn would move the leadership every two minutes.
+In the simulation, stalls of 0.9 s in every 6 s cause one transfer, after about two minutes. This was not run on real disks.
+
 ## What remains
 
 - A leader that shares one core with ten busy processes still answers within the margin. It stayed, and the median rose
   from 13 to 42 ms, and in another run from 31 to 53 ms. With twenty it was replaced.
 - If leading is what makes each node slow, the leadership keeps moving, every 40 s. A longer wait could keep a leader that
   has really failed beyond P4's 60 s. This case ran only in the simulation of `tests/unit/control/membership/test_leadership.py`.
-- **Open: `bursty_leader_keeps_leading`.** The window covers 4.8 s, so a leader with repeated stalls of under 2 s keeps leading. A second window of
-  minutes would find it. That was not built: it would also keep a recovered member slow, and so ineligible, for minutes.
 - A slow node keeps its shards, so sites that use it still see its delay.
 - A link whose bandwidth is saturated was not tested.

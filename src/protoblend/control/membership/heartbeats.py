@@ -116,7 +116,7 @@ class FailureDetector:
         self.slow_names: set[str] = set()
         self._own_address = own_address
         self._client = client
-        self._create_heartbeat = create_heartbeat
+        self.create_heartbeat = create_heartbeat
         self._list_aggregators = list_aggregators
 
     async def send_heartbeats(self) -> None:
@@ -137,7 +137,7 @@ class FailureDetector:
         if sender.name in self.nodes:
             self.nodes[sender.name].address = sender
             self.nodes[sender.name].answer_time = time.monotonic()
-        heartbeat = self._create_heartbeat()
+        heartbeat = self.create_heartbeat()
         heartbeat.live_nodes = self.list_live_nodes()
         heartbeat.flush_seconds, heartbeat.slow_names = self.flush_seconds, [*self.own_slow_names]
         heartbeat.round_countdown = self._get_own_countdown(time.monotonic())

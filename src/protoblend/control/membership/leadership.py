@@ -73,6 +73,7 @@ class LeadershipMonitor:
         self._start_probes()
 
     def _check_leader(self, leader_name: str) -> None:
+        self._window.record_leader(leader_name)
         successor_name, now = self._choose_successor(leader_name), time.monotonic()
         self._backoff.record_leader(leader_name, successor_name is not None, now)
         if successor_name is None or not self._backoff.is_transfer_allowed(now):
@@ -134,6 +135,7 @@ class LeadershipMonitor:
             # Raft's heartbeats pass at any constant delay, but these nodes' reports time out.
             for name in self._window.find_unreachable_names(leader_name) - heartbeats.keys():
                 reports[name] = [leader_name]
+        heartbeats[self._own_name] = self._heartbeats.create_heartbeat()
         unfit_names = {
             name
             for name, heartbeat in heartbeats.items()

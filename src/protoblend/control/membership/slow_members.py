@@ -20,6 +20,9 @@ _LATENCY_MARGIN_SECONDS = 0.02
 _WINDOW_SAMPLE_COUNT = 16
 # A member becomes slow with this many slow samples in the window, and stays so down to the second.
 _ENTRY_SAMPLE_COUNT, _EXIT_SAMPLE_COUNT = 7, 2
+# A leader is also slow with this many slow samples in a longer window within its tenure, if that is
+# this multiple of the majority's count. This finds stalls that are short, but keep returning.
+_TENURE_SAMPLE_COUNT, _TENURE_ENTRY_SAMPLE_COUNT, _TENURE_COUNT_FACTOR = 600, 60, 3
 # A member is unreachable after this many consecutive samples above this latency.
 _UNREACHABLE_SAMPLE_COUNT, _UNREACHABLE_LATENCY_SECONDS = 5, 1.0
 # A leader that is slow this soon after its election may be slow because it leads.
@@ -49,9 +52,17 @@ class LatencyWindow:
     def __init__(self) -> None:
         self.slow_names: set[str] = set()
         self._slow_sets = collections.deque[set[str]](maxlen=_WINDOW_SAMPLE_COUNT)
+        # Another member's past stalls delay no commit, and must not keep it from taking over.
+        self._leader_name: str | None = None
+        self._tenure_slow_sets = collections.deque[set[str]](maxlen=_TENURE_SAMPLE_COUNT)
         self._samples = collections.deque[Sample](maxlen=_UNREACHABLE_SAMPLE_COUNT)
         # The errors of the intervals between samples. They grow if the observer lacks CPU time.
         self._jitters_seconds = collections.deque[float](maxlen=_WINDOW_SAMPLE_COUNT)
+
+    def record_leader(self, leader_name: str) -> None:
+        if leader_name != self._leader_name:
+            self._leader_name = leader_name
+            self._tenure_slow_sets.clear()
 
     def add_sample(self, sample: Sample, interval_seconds: float) -> None:
         """`interval_seconds` is the time since the previous sample."""
@@ -64,6 +75,17 @@ class LatencyWindow:
             for name, count in counts.items()
             if count >= (_EXIT_SAMPLE_COUNT if name in self.slow_names else _ENTRY_SAMPLE_COUNT)
         }
+        self._tenure_slow_sets.append(self._slow_sets[-1])
+        leader_name = self._leader_name
+        if leader_name and counts[leader_name] and self._has_frequent_stalls(leader_name, sample):
+            self.slow_names.add(leader_name)
+
+    def _has_frequent_stalls(self, name: str, member_names: Collection[str]) -> bool:
+        counts = collections.Counter(other for names in self._tenure_slow_sets for other in names)
+        sorted_counts = sorted(counts[other] for other in member_names)
+        majority_count = sorted_counts[get_majority_size(len(member_names)) - 1]
+        min_count = max(_TENURE_ENTRY_SAMPLE_COUNT, _TENURE_COUNT_FACTOR * majority_count)
+        return counts[name] >= min_count
 
     def find_unreachable_names(self, own_name: str) -> set[str]:
         """Return none if the own member is as late, because the observer is then the cause."""

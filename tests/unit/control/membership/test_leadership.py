@@ -17,7 +17,6 @@ from protoblend.control.membership.slow_members import (
     find_slow_latencies,
 )
 from protoblend.protocol.errors import UnavailableError
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.control.state.test_machine import create_address
 
 TIMEOUT_SECONDS = 2.0
@@ -39,13 +38,16 @@ class SimulatedNode:
             lambda: cluster.kill_member(name),
         )
 
+    def create_heartbeat(self):
+        return SimpleNamespace(
+            flush_seconds=self.flush_seconds,
+            disk_failure=self._name in self._cluster.full_names,
+            is_member_unverified=False,
+        )
+
     def get_live_heartbeats(self):
         return {
-            name: SimpleNamespace(
-                flush_seconds=node.flush_seconds,
-                disk_failure=name in self._cluster.full_names,
-                is_member_unverified=False,
-            )
+            name: node.create_heartbeat()
             for name, node in self._cluster.nodes.items()
             if name not in (self._name, *self._cluster.dead_names)
             and self._cluster.get_round_trip(self._name, name) < TIMEOUT_SECONDS
@@ -198,6 +200,14 @@ async def test_a_node_with_a_failing_disk_does_not_take_over(start_cluster):
     assert (cluster.leader, len(cluster.elections)) == ("c", 1)
 
 
+async def test_a_node_with_a_failing_disk_does_not_choose_itself(start_cluster):
+    """Its call reaches the leader as soon as that of the right successor."""
+    cluster = await start_cluster()
+    cluster.full_names, cluster.flush_seconds = {"b"}, {"a": 0.2}
+    await cluster.run_for(10)
+    assert (cluster.leader, len(cluster.elections)) == ("c", 1)
+
+
 @pytest.mark.parametrize(
     ("names", "slow_names", "seconds"),
     [
@@ -236,7 +246,6 @@ async def test_short_stalls_move_no_leader(start_cluster):
     assert cluster.elections == []
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="bursty_leader_keeps_leading")
 async def test_a_leader_with_short_stalls_for_five_minutes_is_replaced(start_cluster):
     """No window of 16 samples has 7 slow ones, although 15% of all samples are slow."""
     cluster = await start_cluster()
@@ -245,8 +254,31 @@ async def test_a_leader_with_short_stalls_for_five_minutes_is_replaced(start_clu
         await cluster.run_for(0.9)
         cluster.flush_seconds = {}
         await cluster.run_for(5.1)
-    with check_promise():
-        assert cluster.leader != "a"
+    assert (cluster.leader, len(cluster.elections)) == ("b", 1)
+
+
+@pytest.mark.parametrize("seconds", [0.1, 1.5])
+async def test_a_leader_that_stalled_often_can_take_over_at_once(start_cluster, seconds):
+    cluster = await start_cluster()
+    while cluster.leader == "a" and cluster.seconds < 1200:
+        cluster.flush_seconds = {"a": seconds}
+        await cluster.run_for(1.2)
+        cluster.flush_seconds = {}
+        await cluster.run_for(6)
+    assert cluster.leader == "b"
+    cluster.full_names, cluster.flush_seconds = {"c"}, {"b": 0.5}
+    await cluster.run_for(4)
+    assert (cluster.leader, cluster.killed_names) == ("a", [])
+
+
+async def test_stalls_that_every_member_has_in_turn_move_no_leader(start_cluster):
+    cluster = await start_cluster()
+    for name in "abc" * 60:
+        cluster.flush_seconds = {name: 0.9}
+        await cluster.run_for(0.9)
+        cluster.flush_seconds = {}
+        await cluster.run_for(1.2)
+    assert cluster.elections == []
 
 
 @pytest.mark.parametrize("seed", range(3))
