@@ -15,6 +15,7 @@ import uvloop
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.control.membership.disk.reserve import DiskReserve
+from protoblend.errors import get_first_error
 from protoblend.node.logs import configure_logging
 from protoblend.node.state.loops import start_node
 from protoblend.node.state.pid_file import PidFile
@@ -30,6 +31,7 @@ from protoblend.serving.ipc.garbage import (
     GarbageCollector,
 )
 from protoblend.serving.ipc.process import configure_process
+from protoblend.serving.ipc.supervisor import ChildStartError
 from protoblend.storage.key_pairs import finish_installation
 from protoblend.storage.segments import SEGMENT_DIRECTORY
 
@@ -48,10 +50,15 @@ def run_node(directory: Path) -> NoReturn:
     configure_logging(bundle.config.node.name, bundle.config.log_level)
     bundle = resolve_listen_host(bundle)
     configure_process()
-    aiofastnet.patch_loop(uvloop.new_event_loop()).run_until_complete(_serve_node(bundle))
+    exit_status = 0
+    try:
+        aiofastnet.patch_loop(uvloop.new_event_loop()).run_until_complete(_serve_node(bundle))
+    except* ChildStartError as group:
+        logger.error("stopping the node: %s", get_first_error(group))
+        exit_status = 1
     # Whatever was acknowledged is on disk, so nothing is gained by waiting for other threads.
     logging.shutdown()
-    os._exit(0)
+    os._exit(exit_status)
 
 
 async def _lock_data_directory(directory: Path) -> PidFile:

@@ -1,6 +1,6 @@
 """Starts the children of the state process, and replaces each that exits or hangs.
 
-A child exits with its parent.
+A child exits with its parent. A kind of child that can never start ends the node.
 """
 
 import asyncio
@@ -21,7 +21,9 @@ import msgspec
 import uvloop
 
 from protoblend.config.node import NodeBundle, NodeConfig
+from protoblend.errors import ExpectedError
 from protoblend.runtime.tasks import log_failure, log_loop_error, spawn_task
+from protoblend.serving.ipc import launcher
 from protoblend.serving.ipc.process import configure_process, end_with_parent
 from protoblend.version import __version__
 
@@ -47,6 +49,12 @@ _children: list["ChildProcess"] = []
 _killed_children: dict["ChildProcess", asyncio.Task[object] | None] = {}
 # For each `restart_child` task. These keep their memory, and each successor may block likewise.
 _MAX_KILLED_COUNT = 2
+# The names of the children of which one has answered.
+_started_names: set[str] = set()
+
+
+class ChildStartError(ExpectedError):
+    """No child of one kind has ever answered, and one has failed for no transient reason."""
 
 
 class _Parent(msgspec.Struct, kw_only=True):
@@ -76,6 +84,8 @@ class ChildProcess:
         self._cpu_seconds = 0.0
 
     def record_answer(self) -> None:
+        if not self.has_answered:
+            _started_names.add(self.name)
         self.has_answered, self._unanswered_count, self._blocked_count = True, 0, 0
 
     def count_ping(self) -> None:
@@ -119,12 +129,19 @@ def has_killed_child(name: str) -> bool:
 
 
 async def restart_child(run_process: Callable[[], Awaitable[None]]) -> NoReturn:
-    """Repeat `run_process`, which runs one child with `start_child`."""
-    delay_seconds = 0.0
+    """Repeat `run_process`, which runs one child with `start_child`.
+
+    Raises `ChildStartError` once that has failed twice in a row, which a race would not.
+    """
+    delay_seconds, start_failure_count = 0.0, 0
     while True:
         start_time = time.monotonic()
         try:
             await run_process()
+            start_failure_count = 0
+        except ChildStartError:
+            if (start_failure_count := start_failure_count + 1) > 1:
+                raise
         except Exception as error:
             log_failure("cannot run a child process", error)
         if time.monotonic() - start_time >= _MIN_STABLE_SECONDS:
@@ -164,7 +181,7 @@ async def start_child(
     """
     own_end, other_end = socket.socketpair()
 
-    def start_process() -> subprocess.Popen[bytes]:
+    def start_process(cause_descriptor: int) -> subprocess.Popen[bytes]:
         directory, encoded = os.fspath(bundle.directory), msgspec.Raw(msgspec.json.encode(options))
         argument = _Argument(
             directory,
@@ -174,10 +191,11 @@ async def start_child(
             parent_pid=os.getpid(),
             version=__version__,
         )
+        arguments = module, str(cause_descriptor), msgspec.json.encode(argument).decode()
         return subprocess.Popen(
-            [sys.executable, "-P", "-m", module, msgspec.json.encode(argument).decode()],
+            [sys.executable, "-P", "-m", launcher.__name__, *arguments],
             stdin=subprocess.DEVNULL,
-            pass_fds=(other_end.fileno(), *descriptors),
+            pass_fds=(other_end.fileno(), cause_descriptor, *descriptors),
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         )
 
@@ -186,9 +204,13 @@ async def start_child(
         # The child keeps its end open for as long as one of its threads waits for a disk.
         own_end.shutdown(socket.SHUT_RDWR)
 
-    with own_end:
+    with own_end, contextlib.ExitStack() as stack:
         with other_end:
-            process = await asyncio.get_running_loop().run_in_executor(_executor, start_process)
+            cause_reader, cause_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+            stack.callback(os.close, cause_reader)
+            stack.callback(os.close, cause_writer)
+            loop = asyncio.get_running_loop()
+            process = await loop.run_in_executor(_executor, start_process, cause_writer)
         _children.append(child := ChildProcess(name, process.pid, kill_process))
         try:
             yield child, own_end.dup()
@@ -197,6 +219,10 @@ async def start_child(
             _children.remove(child)
             _killed_children[child] = asyncio.current_task()
             spawn_task(_reap_child(child, process))
+        if name not in _started_names:
+            with contextlib.suppress(BlockingIOError):
+                cause = os.read(cause_reader, launcher.MAX_CAUSE_SIZE_BYTES)
+                raise ChildStartError(f"the {name} cannot start: {cause.decode(errors='replace')}")
 
 
 async def _reap_child(child: ChildProcess, process: subprocess.Popen[bytes]) -> None:
