@@ -3,6 +3,7 @@
 from protoblend.aggregation.arrays import Aggregate, aggregate
 from protoblend.aggregation.columns import UploadColumns, describe_uploads
 from protoblend.aggregation.golden import verify_golden_digest, verify_version_once
+from protoblend.aggregation.native.jit import call_cancellable
 from protoblend.aggregation.references import predict_references, select_references
 from protoblend.aggregation.rounds import PreparedRound
 from protoblend.aggregation.spaces import BlendTile
@@ -19,6 +20,7 @@ __all__ = [
     "PreparedRound",
     "UploadColumns",
     "aggregate",
+    "call_cancellable",
     "describe_uploads",
     "predict_references",
     "select_parameters",

@@ -158,6 +158,22 @@ class Board(BoardReader):
             entries[blends.splits > 0, _DEVIATIONS_OFFSET:] = location
         return entries
 
+    def group_by_deviations(self, rows: Rows) -> list[Rows]:
+        """Return the indices into the published `rows`, in groups that `read_tile` accepts."""
+        offsets = self._entries[self._positions[rows] - 1, _DEVIATIONS_OFFSET]
+        return [np.flatnonzero(offsets == offset) for offset in np.unique(offsets)]
+
+    def read_tile(self, rows: Rows) -> EncodedBlends:
+        """Invert `write_tile` for some published `rows` that have the same fleet deviations."""
+        entries = self._entries[self._positions[rows] - 1]
+        read_range = functools.partial(os.pread, self._descriptor)
+        # A tile's blends are adjacent, and each read releases the GIL.
+        offsets, sizes = entries[:, _OFFSET], entries[:, _SIZE]
+        starts = np.flatnonzero(np.append(True, offsets[1:] != (offsets + sizes)[:-1]))
+        ranges = np.add.reduceat(sizes, starts).tolist(), offsets[starts].tolist()
+        content, first_blend = b"".join(map(read_range, *ranges)), self.read_blend(rows[0])
+        return EncodedBlends(content, sizes, entries[:, _SPLIT], first_blend.fleet_deviations)
+
     def publish_entries(self, entries: Entries) -> None:
         """Add those of `entries` whose sites have no blend yet to `status`."""
         entries = entries[np.unique(entries[:, _ROW], return_index=True)[1]]

@@ -12,17 +12,18 @@ from typing import Protocol
 
 import numpy as np
 
-from protoblend.aggregation import BlendTile, UploadColumns
+from protoblend.aggregation import UploadColumns
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.rounds.board import Board, Entries
 from protoblend.rounds.board_file import BoardFile
+from protoblend.rounds.early_blends import EarlyBlends
 from protoblend.rounds.errors import LostUploadError
 from protoblend.rounds.inputs import RoundInputs
 from protoblend.rounds.loaded import LoadedRound
 from protoblend.rounds.pool import ComputePool
 from protoblend.rounds.shards import NO_SHARDS, ShardMask
-from protoblend.rounds.tiles import TileQueue
+from protoblend.rounds.tiles import Tile, TileQueue
 from protoblend.runtime.tasks import Signal, spawn_task
 
 logger = logging.getLogger(__name__)
@@ -57,6 +58,8 @@ class RoundJob:
         self.is_started = False
         # A file with allocated pages, which the board takes.
         self.reserved_file: BoardFile | None = None
+        # An earlier job's blends of this round, and once it is prepared its own.
+        self.early_blends: EarlyBlends | None = None
         self.computed_count = 0
         # None until the round is prepared, and again once the job has ended.
         self.loaded: LoadedRound | None = None
@@ -184,7 +187,7 @@ class RoundJob:
             with contextlib.suppress(asyncio.CancelledError):
                 task.result()
         self._kernel_failures.clear()
-        self.loaded, self._queue = None, TileQueue(0)
+        self.loaded, self.early_blends, self._queue = None, None, TileQueue(0)
         self._is_attempted.set()
         self._end_first_pass()
 
@@ -245,7 +248,11 @@ class RoundJob:
                 self._listener.record_progress()
             data = await self._inputs.load_round(self.round, self._assigned_shards)
             self.load_seconds = time.monotonic() - start_time
-            self.loaded = await LoadedRound.prepare(data, self._inputs, self._pool)
+            loaded = await LoadedRound.prepare(data, self._inputs, self._pool)
+            if self.early_blends:
+                tiles = await self._pool.run(self.early_blends.plan_tiles, data)
+                self._queue.add_tiles(tiles, is_requested=False)
+            self.loaded, self.early_blends = loaded, EarlyBlends(self.board, data)
             self.prepare_seconds = time.monotonic() - start_time - self.load_seconds
         except LostUploadError:
             self.is_lost = True
@@ -323,7 +330,7 @@ class RoundJob:
                     self._end_first_pass()
                 await self._work_signal.wait(_IDLE_TIMEOUT_SECONDS)
 
-    async def _compute_tile(self, tile: BlendTile) -> None:
+    async def _compute_tile(self, tile: Tile) -> None:
         board = self.board
         assert board is not None
         board.publish_entries(await self._pool.run(_write_tile, board, tile))
@@ -338,5 +345,5 @@ class RoundJob:
             self._listener.fail_requests(self.round, site_ids, error)
 
 
-def _write_tile(board: Board, tile: BlendTile) -> Entries:
+def _write_tile(board: Board, tile: Tile) -> Entries:
     return board.write_tile(tile.encode_blends(), tile.rows)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import os
 import threading
@@ -10,7 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
-from protoblend.aggregation import verify_version_once
+from protoblend.aggregation import call_cancellable, verify_version_once
 from protoblend.control.state.commands import NEWEST_VERSIONS
 from protoblend.protocol.errors import UnavailableError
 from protoblend.rounds.messages import ComputeStatus
@@ -77,7 +78,8 @@ class ComputePool:
     ) -> _Result:
         """Run `function`, but never before the kernel has passed its golden digest.
 
-        Raises `UnavailableError` while that check fails or is late.
+        Raises `UnavailableError` while that check fails or is late. A cancellation also ends a
+        preparation that has started, which would otherwise delay the next one.
         """
         while not self._is_verified.is_set():
             if failure := self._get_check_failure():
@@ -85,8 +87,13 @@ class ComputePool:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_FAILURE_POLL_SECONDS):
                     await self._is_verified.wait()
-        loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(self._executor, function, *arguments)
+        loop, is_cancelled = asyncio.get_running_loop(), threading.Event()
+        call = functools.partial(call_cancellable, is_cancelled, lambda: function(*arguments))
+        try:
+            return await loop.run_in_executor(self._executor, call)
+        except asyncio.CancelledError:
+            is_cancelled.set()
+            raise
 
 
 def _lower_priority(niceness: int) -> None:

@@ -1,7 +1,8 @@
 """Runs a job for the newest closed round, and takes over the shards of late nodes.
 
 If no upload arrives shortly before a close, the job starts early. Its blends stay hidden, and are
-used only if the round closes with exactly those inputs. See journal/compute-process.md.
+used only if the round closes with exactly those inputs. Otherwise the next job copies those that
+are still right. See journal/compute-process.md.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.rounds.board import BoardStatus
 from protoblend.rounds.board_file import BoardFile
+from protoblend.rounds.early_blends import EarlyBlends
 from protoblend.rounds.job import RoundJob
 from protoblend.rounds.shards import get_shard_map
 from protoblend.rounds.state_copy import StateCopy
@@ -69,6 +71,8 @@ class Scheduler:
         self._open_inputs_time = 0.0
         self._early_job: RoundJob | None = None
         self._early_record: RoundRecord | None = None
+        # Those of a discarded early job, until the next job starts.
+        self._early_blends: EarlyBlends | None = None
         self._reserved_file: BoardFile | None = None
         self._blend_size_bytes = _DEFAULT_BLEND_SIZE_BYTES
 
@@ -140,6 +144,7 @@ class Scheduler:
     def _start_job(self, round_number: int) -> RoundJob:
         job = self._create_job(round_number)
         job.reserved_file, self._reserved_file = self._reserved_file, None
+        job.early_blends, self._early_blends = self._early_blends, None
         return job
 
     def _reserve_board(self, state: ClusterState) -> None:
@@ -239,5 +244,6 @@ class Scheduler:
 
     def _discard_early_job(self) -> None:
         if self._early_job is not None:
+            self._early_blends = self._early_job.early_blends
             self._early_job.task.cancel()
             self._early_job = None

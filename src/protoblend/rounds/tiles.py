@@ -7,14 +7,24 @@ waiting site therefore moves its whole tile forward. Sites are rows of the round
 import collections
 import itertools
 from collections.abc import Iterable
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation import BlendTile
+from protoblend.protocol.encoded_blends import EncodedBlends
 from protoblend.rounds.index import Rows
 
 _NO_TILE = -1
+
+
+class Tile(Protocol):
+    @property
+    def rows(self) -> Rows:
+        """The tile's sites."""
+
+    def encode_blends(self) -> EncodedBlends:
+        """Return their blends. Blocking."""
 
 
 class TileQueue:
@@ -24,7 +34,7 @@ class TileQueue:
         # The waiting sites that are in no tile yet.
         self.unplanned_rows: set[int] = set()
         self._indexes = itertools.count()
-        self._tiles: collections.OrderedDict[int, BlendTile] = collections.OrderedDict()
+        self._tiles: collections.OrderedDict[int, Tile] = collections.OrderedDict()
         # By row. It also has the sites of the tiles that have been taken.
         self._tile_indexes = np.full(site_count, _NO_TILE, np.int32)
         self._awaited_indexes: dict[int, None] = {}
@@ -41,7 +51,7 @@ class TileQueue:
     def mark_planned(self, rows: Rows) -> NDArray[np.bool_]:
         return np.asarray(self._tile_indexes[rows] != _NO_TILE)
 
-    def add_tiles(self, tiles: Iterable[BlendTile], *, is_requested: bool) -> None:
+    def add_tiles(self, tiles: Iterable[Tile], *, is_requested: bool) -> None:
         """Requested tiles have only waiting sites of other nodes' shards."""
         for tile in tiles:
             self._tiles[index := next(self._indexes)] = tile
@@ -64,7 +74,7 @@ class TileQueue:
         awaited_indexes = filter(self._tiles.__contains__, np.unique(indexes).tolist())
         self._awaited_indexes.update(dict.fromkeys(awaited_indexes))
 
-    def take_tile(self, *, only_if_awaited: bool) -> BlendTile | None:
+    def take_tile(self, *, only_if_awaited: bool) -> Tile | None:
         while self._awaited_indexes:
             del self._awaited_indexes[index := next(iter(self._awaited_indexes))]
             if index in self._tiles:

@@ -55,6 +55,8 @@ class ComputeNode:
         self.copy.owners = SimpleNamespace(serving_nodes=self.nodes, live_nodes=self.nodes.copy())
         self.scheduler = scheduler.Scheduler("c", self.copy, self._create_job, 1)
         monkeypatch.setattr(inputs.PreparedRound, "from_references", self._prepare_round)
+        # Beside a test's busy loop, the real kernel's check would wait a minute for the GIL.
+        monkeypatch.setattr(inputs, "verify_version_once", lambda _: None)
         for module in (inputs, scheduler, job_module, state_copy):
             monkeypatch.setattr(module, "time", self.clock)
 
@@ -373,6 +375,35 @@ async def test_any_later_change_discards_the_early_blends(node, change, is_notic
     assert (node.jobs, early_job.task.cancelled()) == ([early_job, job], True)
     expected_digest = compute_input_digest(receipts.build_manifest().iterate_effective_digests())
     assert job.board.find_blend(list_published(job)[0]).input_digest == expected_digest
+
+
+@pytest.mark.parametrize("is_noticed_early", [False, True])
+@pytest.mark.parametrize("is_reference", [False, True])
+async def test_a_late_upload_that_is_no_reference_keeps_the_other_early_blends(
+    node, monkeypatch, is_reference, is_noticed_early
+):
+    get_owners = get_shard_map(frozenset("abc")).get_owners
+    new_site = next(name for name in "stuvwxyz" if get_owners(name)[0] == "c")
+    late_sites = [list_owned_sites("c")[0], new_site]
+    other_sites = late_sites[is_reference:]
+    monkeypatch.setattr(
+        inputs, "select_references", lambda _, site_ids, __: ~np.isin(site_ids[:], other_sites)
+    )
+    await start_early_job(node)
+    node.tiles.clear()
+    await node.cluster.commit_uploads(late_sites, sequence=2)
+    if is_noticed_early:
+        node.scheduler.schedule_shards()
+    await node.cluster.close_round()
+    await node.schedule_until(lambda: node.scheduler.computed_round == 1)
+    own_sites = sorted([*list_owned_sites("c"), new_site])
+    computed_sites = sorted(site_id for tile in node.tiles for site_id in tile)
+    assert computed_sites == (own_sites if is_reference else sorted(late_sites))
+    manifest = node.copy.state.unsealed_rounds[1].build_manifest()
+    digest = compute_input_digest(manifest.iterate_effective_digests())
+    assert list(map(node.scheduler.get_live_job().board.find_blend, own_sites)) == [
+        Blend(site_id, 1, "", digest, (), b"", ()) for site_id in own_sites
+    ]
 
 
 async def test_no_job_starts_early_while_uploads_keep_arriving(node):

@@ -12,6 +12,11 @@ def test_sites_spread_evenly():
     assert max(counts.values()) < 1.2 * len(SITE_IDS) / len(NAMES)
 
 
+def test_no_default_node_owns_much_more_than_a_third_of_the_shards():
+    names = frozenset(["node1", "node2", "node3"])
+    assert max(get_shard_map(names).select_shards(name).mean() for name in names) < 1.03 / 3
+
+
 def test_only_a_lost_nodes_sites_move_and_they_move_to_their_standby():
     before, after = get_shard_map(NAMES), get_shard_map(NAMES - {"node3"})
     for site_id in SITE_IDS:

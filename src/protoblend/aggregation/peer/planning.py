@@ -11,7 +11,8 @@ from protoblend.aggregation.sites import Batch, PlannedTile, invert_counts, spli
 # The cell of a site that has no row to search with.
 TAGS_ONLY_CELL = -1
 # A cell's tile may have this many times `tile_size` sites, which share the packing of its rows.
-_CELL_TILE_FACTOR = 4
+# At dimension 256, its blends then stay below the 32 MiB up to which glibc reuses a block.
+_CELL_TILE_FACTOR = 7
 _BLOCK_SIZE = 3072
 # Smaller tiles spread a small batch evenly over the threads, and need less scratch space.
 _MIN_TILES_PER_THREAD = 4

@@ -7,7 +7,7 @@ See journal/single-peer-blends.md.
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import Floats, Rows, mix_bits
+from protoblend.aggregation.arithmetic import Floats, Rows, get_magnitude_bits, mix_bits
 from protoblend.aggregation.native.averaging import MAX_FLOAT32
 from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
 from protoblend.aggregation.native.simd import view_row
@@ -37,14 +37,19 @@ def find_dominant_holder(
     With `merges_copies`, holders with equal `squared_norms` count as one: the mean of copies of a
     prototype is that prototype.
     """
-    heaviest, max_weight = 0, 0.0
+    # Integer reductions vectorize, and the bits of positive floats order like their values.
+    max_bits = 0
     for rank in range(len(weights)):
-        if weights[rank] > max_weight:
-            heaviest, max_weight = rank, weights[rank]
-    if merges_copies:
-        for rank in range(len(weights)):
-            if squared_norms[rank] == squared_norms[heaviest] and rank != heaviest:
-                max_weight += weights[rank]
+        max_bits = max(max_bits, get_magnitude_bits(weights[rank]) if weights[rank] > 0 else 0)
+    max_weight, heaviest, copy_count = np.int64(max_bits).view(np.float64), 0, 0
+    while max_weight > 0 and weights[heaviest] != max_weight:
+        heaviest += 1
+    norm = squared_norms[heaviest]
+    for rank in range(len(weights) if merges_copies else 0):
+        copy_count += squared_norms[rank] == norm
+    for rank in range(len(weights) if copy_count > 1 else 0):
+        if squared_norms[rank] == norm and rank != heaviest:
+            max_weight += weights[rank]
     return heaviest, max_weight
 
 

@@ -29,6 +29,7 @@ _MIN_RANGE_EVIDENCE = 10
 _SUFFICIENT_PEER_COUNT = 16
 # The third nearest site sets the bandwidth, so a cohort of two or three would reach any other type.
 _MAX_OTHER_TYPE_RATIO = 16.0
+_MAX_KEY = (1 << 63) - 1
 
 
 class TypeRules(NamedTuple):
@@ -89,17 +90,15 @@ def apply_type_rules(keys: Integers, query: int, limit: float, rules: TypeRules)
         rules.peer_types,
         rules.preferences,
     )
-    has_others = own_type != NO_TYPE and _limit_other_types(
-        keys, own_type, peer_types, min(limit, rules.other_limits[query]), rules.trusts_types
-    )
-    is_labelled = rules.highest_labels[query] > 0
-    if has_others and is_labelled and _is_own_type_sufficient(keys, query, limit, rules):
-        _remove_other_types(keys, own_type, peer_types)
-        has_others = False
+    max_other_key, has_others = _MAX_KEY, False
+    if own_type != NO_TYPE:
+        max_other_key, has_others = _limit_other_types(keys, query, limit, rules)
     deficit, needs_own_type = preferences.deficits[query], rules.needs_own_type[query]
     match_count = 0
-    for column in range(len(keys) if deficit > 0 or needs_own_type else 0):
+    for column in range(len(keys) if deficit > 0 or own_type != NO_TYPE else 0):
         key = keys[column]
+        is_removed = (key > max_other_key) & (not is_type_match(peer_types[column], own_type))
+        key = NO_PEER_KEY if is_removed else key
         distance = decode_distance(key) * (1.0 + deficit * preferences.peer_penalties[column])
         keys[column] = encode_key(distance, key & SITE_MASK)
         match_count += (peer_types[column] == own_type) & (distance <= limit)
@@ -126,44 +125,52 @@ def apply_type_rules(keys: Integers, query: int, limit: float, rules: TypeRules)
 
 @compile_subroutine
 def _limit_other_types(
-    keys: Integers, own_type: int, peer_types: Integers, limit: float, trusts_types: bool
-) -> bool:
-    """Remove the `keys` to sites of other types beyond `limit`. Return whether any is left.
+    keys: Integers, query: int, limit: float, rules: TypeRules
+) -> tuple[int, bool]:
+    """Return the largest key that a site of another type may have, and whether any has one.
 
-    If `trusts_types`, also remove those that are much farther than the nearest of the own type.
+    With `trusts_types`, it must not be much farther than the nearest site of the own type.
     """
-    min_key, other_count = NO_PEER_KEY, 0
-    for column in range(len(keys) if trusts_types else 0):
-        # A copy of the site has distance 0, and shows nothing about its type.
-        is_own = (peer_types[column] == own_type) & (keys[column] > SITE_MASK)
-        min_key = min(min_key, keys[column] if is_own else NO_PEER_KEY)
-    max_key = encode_key(min(limit, _MAX_OTHER_TYPE_RATIO * decode_distance(min_key)), SITE_MASK)
+    peer_types, own_type = rules.peer_types, rules.types.indices[query]
+    min_own_key, min_other_key = NO_PEER_KEY, _MAX_KEY
     for column in range(len(keys)):
-        is_other, key = not is_type_match(peer_types[column], own_type), keys[column]
-        other_count += is_other & (key <= max_key)
-        keys[column] = NO_PEER_KEY if is_other & (key > max_key) else key
-    return other_count > 0
+        key, peer_type = keys[column], peer_types[column]
+        # A copy of the site has distance 0, and shows nothing about its type.
+        is_own = (peer_type == own_type) & (key > SITE_MASK)
+        min_own_key = min(min_own_key, key if is_own else NO_PEER_KEY)
+        min_other_key = min(min_other_key, _MAX_KEY if is_type_match(peer_type, own_type) else key)
+    own_distance = decode_distance(min_own_key if rules.trusts_types else NO_PEER_KEY)
+    other_limit = min(min(limit, rules.other_limits[query]), _MAX_OTHER_TYPE_RATIO * own_distance)
+    max_key = encode_key(other_limit, SITE_MASK)
+    if min_other_key > max_key:
+        return max_key, False
+    # An own type that is much farther than another also suggests a wrong tag.
+    own_limit = min(limit, _MAX_OTHER_TYPE_RATIO * decode_distance(min_other_key))
+    if rules.highest_labels[query] > 0 and _is_own_type_sufficient(
+        keys, query, encode_key(own_limit, SITE_MASK), min(max_key, NO_PEER_KEY - 1), rules
+    ):
+        return -1, False
+    return max_key, True
 
 
 @compile_subroutine
-def _is_own_type_sufficient(keys: Integers, query: int, limit: float, rules: TypeRules) -> bool:
-    """Return whether MIN_PEER_COUNT well-labelled peers of the query's type are within `limit`.
+def _is_own_type_sufficient(
+    keys: Integers, query: int, max_own_key: int, max_other_key: int, rules: TypeRules
+) -> bool:
+    """Return whether MIN_PEER_COUNT well-labelled peers of the own type are up to `max_own_key`.
 
-    They are not sufficient if another type is much nearer, or alone reaches the query's highest
-    class. Either suggests a wrong tag.
+    They are not sufficient if other types up to `max_other_key` alone reach the query's highest
+    class, which suggests a wrong tag.
     """
     peer_types, peer_masks = rules.peer_types, rules.peer_masks
-    own_type, min_key, other_mask = rules.types.indices[query], NO_PEER_KEY, 0
+    own_type, penalties = rules.types.indices[query], rules.preferences.peer_penalties
+    count = own_mask = other_mask = 0
     for column in range(len(keys)):
-        is_match = is_type_match(peer_types[column], own_type)
-        min_key = min(min_key, NO_PEER_KEY if is_match else keys[column])
-        other_mask |= 0 if is_match | (keys[column] >= NO_PEER_KEY) else peer_masks[column]
-    max_key = encode_key(min(limit, _MAX_OTHER_TYPE_RATIO * decode_distance(min_key)), SITE_MASK)
-    count, own_mask, penalties = 0, 0, rules.preferences.peer_penalties
-    for column in range(len(keys)):
-        is_near = (peer_types[column] == own_type) & (keys[column] <= max_key)
+        key, peer_type, mask = keys[column], peer_types[column], peer_masks[column]
+        is_near = (peer_type == own_type) & (key <= max_own_key)
         count += is_near & (penalties[column] <= MAX_WELL_LABELLED_PENALTY)
-        own_mask |= peer_masks[column] if is_near else 0
+        own_mask |= mask if is_near else 0
+        other_mask |= 0 if is_type_match(peer_type, own_type) | (key > max_other_key) else mask
     label = rules.highest_labels[query]
     return count >= MIN_PEER_COUNT and (own_mask >> label != 0 or other_mask >> label == 0)
 
