@@ -77,7 +77,7 @@ def add_traffic_arguments(add):
     add("--cohorts", type=int, default=20, help="rounded up to a multiple of 20")
     add(
         "--client",
-        choices=["0.4.0", "plain"],
+        choices=["0.4.0", "0.4.1", "plain"],
         default="0.4.0",
         help="an agent of that release; `plain` has 3 s timeouts, retries after 1 s, neither "
         "hedges nor watches, and sends no joins, definitions or deltas",

@@ -1,9 +1,7 @@
 """Merges the output directories of one run, prints its figures, and checks every answer."""
 
 import asyncio
-import tempfile
 from collections import Counter
-from pathlib import Path
 
 import numpy as np
 
@@ -25,6 +23,7 @@ class Report:
 
     def __init__(self, arguments, node_names, directories):
         self._arguments, self._is_fleet = arguments, arguments.mode == "fleet"
+        self._directory = directories[0]
         self._histories = [path for directory in directories for path in directory.glob("history")]
         self.output = read_driver_output(directories)
         self._nodes = [NodeRecords(name, directories) for name in node_names]
@@ -60,21 +59,18 @@ class Report:
     async def check_answers(self, admin):
         output = self.output
         site_ids = list(map(format_site_id, range(self._arguments.sites)))
-        with tempfile.TemporaryDirectory(prefix="protoblend-load-") as directory:
-            checker = RoundChecker(
-                output, site_ids, *write_content(self._arguments, Path(directory))
-            )
-            for round_number in self._rounds:
-                await checker.check_round(admin, round_number)
-            # An SDK site whose last upload was late takes part in the next round.
-            if (await admin.get_current_round()).round > self._rounds.stop:
-                await checker.check_round(admin, self._rounds.stop)
-            report = await asyncio.to_thread(
-                check_histories,
-                self._histories,
-                checker.get_upload_sources,
-                [*self._outages.values()],
-            )
+        checker = RoundChecker(output, site_ids, *write_content(self._arguments, self._directory))
+        for round_number in self._rounds:
+            await checker.check_round(admin, round_number)
+        # An SDK site whose last upload was late takes part in the next round.
+        if (await admin.get_current_round()).round > self._rounds.stop:
+            await checker.check_round(admin, self._rounds.stop)
+        report = await asyncio.to_thread(
+            check_histories,
+            self._histories,
+            checker.get_upload_sources,
+            [*self._outages.values()],
+        )
         findings = checker.findings
         if self._is_fleet:
             findings += self._find_late_blends()

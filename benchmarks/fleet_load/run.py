@@ -36,11 +36,14 @@ def format_site_id(index):
 
 def write_content(arguments, directory):
     """Return the `ContentFile` and each site's template offset, the same on every machine."""
-    content_file = ContentFile(directory / "content")
-    size = "fleet" if arguments.mode == "fleet" else "full"
-    return content_file, content_file.write_templates(
-        arguments.sites, size, arguments.seed, arguments.dimension, arguments.cohorts
-    )
+    content_file, offsets_path = ContentFile(directory / "content"), directory / "offsets.npy"
+    if not (offsets_path.exists() and content_file.payloads_path.exists()):
+        size = "fleet" if arguments.mode == "fleet" else "full"
+        offsets = content_file.write_templates(
+            arguments.sites, size, arguments.seed, arguments.dimension, arguments.cohorts
+        )
+        np.save(offsets_path, offsets)
+    return content_file, np.load(offsets_path).tolist()
 
 
 class SiteRun:
@@ -84,10 +87,12 @@ class SiteRun:
     async def _prepare_drivers(self, admin):
         arguments = self._arguments
         start_time = time.monotonic()
+        (self._directory / "offsets.npy").unlink(missing_ok=True)
         joins_cluster = arguments.mode == "fleet" and arguments.client != "plain"
         draws = np.random.default_rng(arguments.seed).random(arguments.sites)
         roles = np.where(draws < _BUSY_FRACTION, SiteRole.BUSY, SiteRole.ORDINARY)
         roles[draws > 1 - arguments.join_fraction * joins_cluster] = SiteRole.JOINING
+        roles = roles.tolist()
         (self._directory / "definition").write_bytes(msgspec.msgpack.encode(_DEFINITION))
         program, (self._content_file, template_offsets), tokens = await asyncio.gather(
             asyncio.to_thread(build_driver, self._directory),

@@ -110,7 +110,8 @@ class Call : public std::enable_shared_from_this<Call> {
                                (!nodes.empty() && !ranking.is_connected(nodes.back()));
         if (nodes.size() > 1 || (!nodes.empty() && next_node >= 0 && ranking.is_suspect(next_node)))
             seconds = std::max(MIN_SECOND_HEDGE_DELAY_SECONDS, nodes.size() * seconds);
-        return seconds + needs_handshake;
+        return seconds + needs_handshake * std::clamp(ranking.get_reconnection_seconds(), 1.0,
+                                                      HANDSHAKE_TIMEOUT_SECONDS);
     }
 
     void handle_response(int number, const Response& response) {

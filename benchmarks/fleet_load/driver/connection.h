@@ -19,11 +19,23 @@
 constexpr double HANDSHAKE_TIMEOUT_SECONDS = 10, PLAIN_TIMEOUT_SECONDS = 3;
 inline SSL_CTX* tls_context;
 
+// Verifies each distinct certificate once, because the driver's cores must outlast the nodes'.
+inline int verify_certificate(X509_STORE_CTX* store, void*) {
+    static std::vector<X509*> verified;
+    X509* certificate = X509_STORE_CTX_get0_cert(store);
+    for (X509* other : verified)
+        if (!X509_cmp(other, certificate)) return 1;
+    if (X509_verify_cert(store) != 1) return 0;
+    X509_up_ref(verified.emplace_back(certificate));
+    return 1;
+}
+
 // The client offers only `group` and, like the SDK, resumes no session.
 // The nodes keep their host's TLS settings.
 inline void create_tls_context(const std::string& ca_path, const std::string& group) {
     tls_context = SSL_CTX_new(TLS_client_method());
     SSL_CTX_set_verify(tls_context, SSL_VERIFY_PEER, nullptr);
+    SSL_CTX_set_cert_verify_callback(tls_context, verify_certificate, nullptr);
     SSL_CTX_set_mode(tls_context, SSL_MODE_RELEASE_BUFFERS);
     SSL_CTX_set_read_ahead(tls_context, 1);
     if (!SSL_CTX_load_verify_locations(tls_context, ca_path.c_str(), nullptr) ||

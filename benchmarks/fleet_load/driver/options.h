@@ -55,6 +55,8 @@ struct Options {
     double poll_seconds = get_number("poll_seconds");
     // A plain client retries after a fixed delay, and neither hedges nor watches.
     bool is_plain = get_text("client") == "plain";
+    // Version 0.4.0 has other retries and hedges, and sends more requests.
+    bool is_previous_release = get_text("client") == "0.4.0";
     // Whether a site times each upload after its first as an agent does, and not in the window.
     bool has_agent_schedule = get_text("schedule") == "agent" && runs_agents();
     // The agents of the other sites have sent their first requests before the run.

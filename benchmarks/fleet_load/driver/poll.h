@@ -48,7 +48,7 @@ class BlendPoll {
         double delay =
             find_standby(polled) < 0 ? 1 : draw_uniform(1, std::clamp(usual_seconds, 1.0, 2.5));
         delay += std::max(0.0, get_seconds_until_close());
-        double expected = std::min(schedule.expected_blend_seconds, 10.0) * draw_uniform(1, 1.25);
+        double expected = std::min(ranking.expected_blend_seconds, 10.0) * draw_uniform(1, 1.25);
         expected = std::min(get_seconds_until_close() + expected, get_early_close_timeout() - 1);
         co_await Wait(std::max(delay, expected));
         co_return co_await watch_polled_node(polled, start_time);
@@ -114,7 +114,7 @@ class BlendPoll {
         auto get_silence = [&] { return get_time() - std::max(start_time, close_time); };
         auto get_remaining = [&]() -> double {
             if (!may_have_closed_early) return INFINITY;
-            double expected = get_seconds_until_close() + 2 * schedule.expected_blend_seconds;
+            double expected = get_seconds_until_close() + 2 * ranking.expected_blend_seconds;
             return std::max(get_early_close_timeout(), has_silent_standby ? 0 : expected);
         };
         double late = 3 * usual_seconds * polled.size(), limit = std::clamp(late, 2.0, 30.0);
@@ -139,7 +139,7 @@ class BlendPoll {
             if (remaining <= 0) co_return true;
             co_await Wait(std::min(std::max(1.0, silence / 2) - held, remaining + 0.01));
         }
-        limit = std::clamp(late, 5.0, 20.0);
+        limit = std::clamp(std::max(late, 2 * ranking.get_reconnection_seconds()), 5.0, 20.0);
         double delay = std::max(0.0, limit - get_silence());
         double max_seconds = std::min(
             std::min(delay + limit, COMPUTE_LIMIT_SECONDS - get_silence()), get_remaining());
@@ -157,10 +157,13 @@ class BlendPoll {
     }
 
     bool is_recovering(const Nodes& polled, int standby) const {
+        if (!get_options().is_previous_release)
+            return ranking.get_overload_seconds() ||
+                   (ranking.get_reconnection_seconds() > 2 && ranking.get_suspect_seconds() > 0);
         return ranking.get_overload_seconds() || ranking.has_failed_recently(standby) ||
                std::ranges::any_of(polled,
                                    [&](int node) { return ranking.has_failed_recently(node); }) ||
-               (schedule.expected_blend_seconds > 1 && ranking.get_suspect_seconds() > 0);
+               (ranking.expected_blend_seconds > 1 && ranking.get_suspect_seconds() > 0);
     }
 
     // Returns false if `node` ranks no polled node as owner or standby. -1 s stands for no watch.

@@ -15,6 +15,7 @@ class Ranking {
   public:
     // The nodes in the latest `Protoblend-Owners`.
     Nodes owners;
+    double expected_blend_seconds = 0;
 
     Ranking() : order(get_options().node_urls.size()), times(order.size()) {
         std::iota(order.begin(), order.end(), 0);
@@ -48,6 +49,9 @@ class Ranking {
     }
     double get_overload_seconds() const {
         return std::max(0.0, overload_time + OVERLOAD_SECONDS - get_time());
+    }
+    double get_reconnection_seconds() const {
+        return get_options().is_previous_release ? 0 : 4 * expected_blend_seconds;
     }
     double get_answer_time(int node) const { return times[node].answer; }
 

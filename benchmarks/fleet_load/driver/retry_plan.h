@@ -11,9 +11,10 @@ inline double draw_backoff_seconds(int retry_count, double cap_seconds) {
     return draw_uniform(0, std::min(cap_seconds, 0.2 * (1 << std::min(retry_count, 16))));
 }
 
-inline double draw_overload_seconds(double elapsed_seconds) {
-    if (elapsed_seconds < 60) elapsed_seconds = std::min(elapsed_seconds, 44 - elapsed_seconds);
-    return draw_uniform(0, std::clamp(elapsed_seconds / 3, 2.0, REFUSED_CAP_SECONDS));
+inline double draw_overload_seconds(double elapsed_seconds, double min_limit = 2,
+                                    double max_limit = REFUSED_CAP_SECONDS) {
+    if (elapsed_seconds < 60) max_limit = std::min(max_limit, std::max(2.0, (44 - elapsed_seconds) / 3));
+    return draw_uniform(0, std::max(min_limit, std::min(elapsed_seconds / 3, max_limit)));
 }
 
 class RetryPlan {
@@ -59,6 +60,8 @@ class RetryPlan {
         double retry_time = std::ranges::min(states, {}, &NodeState::retry_time).retry_time;
         double blocked_seconds =
             should_stay || is_limited ? retry_after + 0.02 : std::max(0.0, retry_time - now);
+        if (!get_options().is_previous_release)
+            return blocked_seconds + draw_retry_seconds(response, should_stay);
         if (is_shed(response) || should_stay) {
             overload_start_time = std::min(overload_start_time, now);
             return blocked_seconds + draw_overload_seconds(now - overload_start_time);
@@ -79,4 +82,21 @@ class RetryPlan {
     double overload_start_time = INFINITY;
     size_t failure_count = 0;
     int refused_count = 0, offline_count = 0;
+    double timeout_start_time = INFINITY, refusal_start_time = INFINITY,
+           offline_start_time = INFINITY;
+
+    double draw_retry_seconds(const Response& response, bool should_stay) {
+        auto get_elapsed_seconds = [now = get_time()](double& start_time) {
+            return now - (start_time = std::min(start_time, now));
+        };
+        if (response.code == "timeout")
+            return draw_overload_seconds(get_elapsed_seconds(timeout_start_time));
+        if (is_shed(response) || should_stay)
+            return draw_overload_seconds(get_elapsed_seconds(overload_start_time));
+        if (response.status)
+            return draw_overload_seconds(get_elapsed_seconds(refusal_start_time), 0.4);
+        double min_limit = std::clamp(ranking.expected_blend_seconds, 0.4, REFUSED_CAP_SECONDS);
+        return draw_overload_seconds(get_elapsed_seconds(offline_start_time), min_limit,
+                                     OFFLINE_CAP_SECONDS);
+    }
 };

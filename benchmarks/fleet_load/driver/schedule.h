@@ -12,13 +12,21 @@ inline std::map<uint64_t, double> close_times;
 class Schedule {
   public:
     uint64_t round = 0, held_round = 0, definition_revision = 0;
-    double close_time = 0, previous_close_time = 0, expected_blend_seconds = 0;
+    double close_time = 0, previous_close_time = 0, round_seconds = 0;
     // The `capacity` that the site's settings must have, or 0 for none.
     uint64_t expected_capacity = 0;
 
     explicit Schedule(Client& client) : client(client) {}
     bool is_round_open() const { return round > held_round && get_time() < close_time; }
     double get_seconds_until_close() const { return std::max(0.0, close_time - get_time()); }
+
+    double draw_delivery_delay() const {
+        if (get_options().is_previous_release) return draw_uniform();
+        double seconds = std::min(2 * client.ranking.expected_blend_seconds, round_seconds / 8);
+        double elapsed = get_time() - (is_round_open() ? previous_close_time : close_time);
+        return std::max(0.0, seconds - std::max(0.0, elapsed)) +
+               draw_uniform(0, std::max(1.0, seconds));
+    }
 
     Task fetch_round() {
         return Call::await_call(client, client.build_request("round", "/v1/rounds/current", 15),
@@ -76,16 +84,19 @@ class Schedule {
             round = open_round, definition_revision = fields["definition_revision"].number;
             close_time = get_time() + fields["seconds_until_close"].number;
             previous_close_time = get_time() - fields["seconds_since_close"].number;
+            round_seconds = close_time - previous_close_time;
         }
         if (double seconds = fields["expected_blend_seconds"].number)
-            expected_blend_seconds = seconds;
+            client.ranking.expected_blend_seconds = seconds;
     }
 
     Task open_connections() {
         const Ranking& ranking = client.ranking;
         while (double seconds = ranking.get_overload_seconds())
             co_await Wait(seconds + draw_uniform(0.5, 1));
-        if (!is_round_open()) co_await Wait(draw_uniform(0.5, 1));
+        if (!is_round_open())
+            co_await Wait(get_options().is_previous_release ? draw_uniform(0.5, 1)
+                                                            : 0.5 + draw_delivery_delay());
         if (int node = ranking.rank_nodes()[0]; !is_round_open())
             co_await probe_round(node, INFINITY, nullptr);
         if (!is_round_open()) co_return false;

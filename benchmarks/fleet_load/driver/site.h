@@ -6,7 +6,7 @@
 
 // No scheduled upload has this sequence, so a closed round must refuse it.
 constexpr uint32_t UNSENT_SEQUENCE = 1'000'000;
-constexpr double MAX_BLEND_DELAY_SECONDS = 30, MISSED_BLEND_TIMEOUT_SECONDS = 5;
+constexpr double MISSED_BLEND_TIMEOUT_SECONDS = 5;
 // No site starts a request for a round after the last from this time on.
 inline double overlap_end_time = INFINITY;
 
@@ -74,7 +74,8 @@ class Site {
     Task start_agent() {
         if (role == Role::JOINING) co_await join_cluster();
         co_await receiver.fetch_blend(INFINITY);
-        co_return co_await fetch_missed_blend();
+        if (get_options().is_previous_release) co_return co_await fetch_missed_blend();
+        co_return co_await schedule.fetch_round();
     }
 
     Task fetch_missed_blend() {
@@ -121,15 +122,22 @@ class Site {
     // Returns in the first half of a later round, even without the blend of `round`.
     Task wait_for_upload_time(uint64_t round) {
         double remaining = schedule.get_seconds_until_close();
-        co_await wait_for_blend(remaining + std::min(MAX_BLEND_DELAY_SECONDS, remaining / 4));
+        bool is_previous_release = get_options().is_previous_release;
+        co_await wait_for_blend(remaining + (is_previous_release
+                                                 ? std::min(30.0, remaining / 4)
+                                                 : std::min(120.0, schedule.round_seconds / 2)));
         while (true) {
-            co_await Wait(draw_uniform());
+            co_await Wait(schedule.draw_delivery_delay());
             if (is_past_end(round + 1)) co_return false;
             co_await schedule.fetch_round();
             if (schedule.round > round) break;
             co_await wait_for_blend(schedule.get_seconds_until_close() + 1);
         }
-        co_return co_await Wait(draw_uniform(0, schedule.get_seconds_until_close() / 2));
+        double delay = draw_uniform(0, schedule.get_seconds_until_close() / 2);
+        co_await Wait(delay);
+        if (!is_previous_release && delay > 1 && !is_past_end(round + 1))
+            co_await schedule.fetch_round();
+        co_return true;
     }
 
     Content build_content(const Record& upload) const {

@@ -25,7 +25,11 @@ from protoblend.protocol.uploads import (
     Upload,
     create_upload,
 )
-from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
+from protoblend.site.client.asynchronous import (
+    BLEND_TIMEOUT_SECONDS,
+    DEFAULT_TIMEOUT_SECONDS,
+    AsyncSiteClient,
+)
 from protoblend.site.client.outcomes import RoundResult
 from protoblend.site.client.tokens import TokenSource, read_token
 from protoblend.site.errors import AuthenticationError, ClusterUnavailableError, SiteError
@@ -41,8 +45,6 @@ NO_DATA_STATUS = "no_data"
 # After a failure that needs an operator, such as a revoked token.
 ERROR_DELAY_SECONDS = 60.0
 MISSED_BLEND_TIMEOUT_SECONDS = 5.0
-# How long after the close a late blend may delay the next round's upload.
-_MAX_BLEND_DELAY_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 1.0
 _SETTINGS_TIMEOUT_SECONDS = 5.0
 # A background upload reads older settings again.
@@ -81,15 +83,14 @@ class RoundRunner:
 
     async def _fetch_blend(self, timeout_seconds: float) -> Blend | None:
         """The first call also reads the settings, because the caller is about to count."""
-        if self._client.schedule.configuration is not None:
-            return await self._client.fetch_blend(timeout_seconds)
-        settings_task = asyncio.create_task(self._fetch_settings(timeout_seconds))
-        try:
-            blend = await self._client.fetch_blend(timeout_seconds)
-            await settings_task
-            return blend
-        finally:
-            settings_task.cancel()
+        deadline = time.monotonic() + timeout_seconds
+        blend, receipt = await self._client.fetch_blend(timeout_seconds), self._client.last_receipt
+        if receipt is None or (blend and blend.round >= receipt.round):
+            self._may_have_missed_blend = False
+        if self._client.schedule.configuration is None:
+            # A concurrent request would need a second connection.
+            await self._fetch_settings(deadline - time.monotonic())
+        return blend
 
     async def _fetch_settings(self, timeout_seconds: float) -> None:
         """After a failure, the site keeps the settings that it has."""
@@ -229,19 +230,19 @@ class RoundRunner:
 
     async def _wait_for_upload_time(self, round_number: int, poll: asyncio.Task[None]) -> None:
         """Return in the first half of a later round, even if `poll` is still running."""
-        remaining_seconds = self._client.schedule.seconds_until_close
-        delay_seconds = min(_MAX_BLEND_DELAY_SECONDS, remaining_seconds / 4)
-        await asyncio.wait([poll], timeout=remaining_seconds + delay_seconds)
+        schedule = self._client.schedule
+        # Beside the poll, a request needs another connection, and a late blend means busy nodes.
+        delay_seconds = min(BLEND_TIMEOUT_SECONDS, schedule.round_seconds / 2)
+        await asyncio.wait([poll], timeout=schedule.seconds_until_close + delay_seconds)
         while True:
-            # Random delays keep a fleet's requests away from the delivery of its blends.
-            await asyncio.sleep(random.uniform(0, _POLL_INTERVAL_SECONDS))
+            await asyncio.sleep(schedule.draw_delivery_delay())
             current = await self._run_call(self._client.get_current_round, DEFAULT_TIMEOUT_SECONDS)
             if current.round != round_number or poll.done():
                 break
             await asyncio.wait([poll], timeout=current.seconds_until_close + _POLL_INTERVAL_SECONDS)
         await asyncio.sleep(delay_seconds := random.uniform(0, current.seconds_until_close / 2))
         if delay_seconds > _MAX_SETTINGS_AGE_SECONDS:
-            await self._fetch_settings(self._client.schedule.seconds_until_close / 2)
+            await self._fetch_settings(schedule.seconds_until_close / 2)
 
     async def _wait_for_new_token(self, previous_token: str | None) -> None:
         with contextlib.suppress(TimeoutError):

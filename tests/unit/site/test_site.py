@@ -16,6 +16,7 @@ from protoblend.protocol.messages import CurrentRound
 from protoblend.protocol.site_settings import SiteConfiguration, SiteSettings
 from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site import rounds
+from protoblend.site.client import polling
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features
 from tests.support.cluster import wait_until
@@ -23,6 +24,7 @@ from tests.support.mock_cluster import (
     answer_with,
     build_message_response,
     build_problem_response,
+    delay_responses,
     lose_upload_response,
 )
 from tests.support.toy_site import FEATURE_COUNT, ToySite, create_blend
@@ -148,6 +150,34 @@ async def test_background_upload_has_the_settings_that_changed_during_its_delay(
     cluster.close_round()
     await wait_until(lambda: (2, 1) in cluster.uploads)
     assert [cluster.uploads[number, 1].tags["room_type"] for number in (1, 2)] == ["bus", "tram"]
+
+
+async def test_starting_agent_needs_one_connection_and_repeats_no_request(cluster, create_site):
+    cluster.set_fault(delay_responses(0.05))
+    site = create_site()
+    await asyncio.to_thread(site.fetch_blend)
+    site.start()
+    await wait_until(lambda: cluster.uploads)
+    (node,) = (node for node in cluster.nodes if node.count_requests("PUT", "/uploads/"))
+    paths = [path.rpartition("/")[2] for _, path in node.requests]
+    assert paths[:4] == ["blend", "current", "space-definition", "1"]
+
+
+async def test_late_blend_causes_no_request_beside_its_poll(cluster, create_site, monkeypatch):
+    """The site uploads 0.5 s before the close of a round of 600 s."""
+    monkeypatch.setattr(polling, "MIN_HEDGE_DELAY_SECONDS", 30)
+    monkeypatch.setattr(polling, "MAX_WATCH_DELAY_SECONDS", 30)
+    cluster.close_round()
+    cluster._previous_close_time -= 600
+    cluster.schedule_close(0.5)
+    cluster.set_fault(delay_responses(2, "/blend"))
+    site = create_site()
+    await asyncio.to_thread(site.fetch_blend)
+    site.start()
+    await wait_until(lambda: cluster.round == 3)
+    request_count = cluster.count_requests("GET", "/current")
+    await asyncio.sleep(1.5)
+    assert cluster.count_requests("GET", "/current") == request_count
 
 
 async def test_site_reports_the_samples_that_it_does_not_use(create_site, caplog):

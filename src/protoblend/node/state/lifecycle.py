@@ -13,6 +13,7 @@ from protoblend.node.state.pacing import BatchPacer
 from protoblend.rounds.clock import RoundClock
 from protoblend.rounds.compute_client import ComputeClient
 from protoblend.rounds.owners import Owners
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.serving.ipc.messages import STATUS_INTERVAL_SECONDS
 
 # Waiting sites leave at an even rate over this time, because each needs a handshake elsewhere.
@@ -24,6 +25,8 @@ _NEW_OUTAGE_SECONDS = 2.0
 # After an outage of the cluster, nodes return within about this time of each other.
 _SHARED_OUTAGE_MARGIN_SECONDS = 5.0
 _LATE_NODE_MARGIN_SECONDS = 1.0
+# To compute and send one blend.
+_DELIVERY_CPU_SECONDS = 200e-6
 # A round may be unable to finish without a repair.
 _MAX_DEFERRAL_SECONDS = 60.0
 _MAX_DEFERRAL_FRACTION = 0.4
@@ -43,6 +46,7 @@ class SiteLifecycle:
         clock: RoundClock,
     ) -> None:
         self._front_ends = front_ends
+        self._cpu_count = get_cpu_count()
         self._follower = follower
         self._compute = compute
         self._delivery = delivery
@@ -145,6 +149,15 @@ class SiteLifecycle:
             self._shared_outage_deadline = now + _SHARED_OUTAGE_MARGIN_SECONDS
         return now < self._shared_outage_deadline
 
+    def _estimate_delivery_seconds(self) -> float:
+        """Return a low estimate, for a node that has not yet delivered a round of this fleet."""
+        if (state := self._follower.current_state) is None:
+            return 0.0
+        closed = state.closed_rounds.get(state.round - 1)
+        site_count = (closed.site_count if closed else 0) or len(state.sites)
+        node_count = max(1, len(self._owners.serving_nodes))
+        return site_count * _DELIVERY_CPU_SECONDS / (node_count * self._cpu_count)
+
     def _list_computing_urls(self) -> frozenset[str]:
         """Return the nodes whose sites should keep waiting. See `NodeWatches`."""
         now, nodes = time.monotonic(), self._owners.serving_nodes.values()
@@ -154,7 +167,7 @@ class SiteLifecycle:
             return frozenset(node.address.url for node in nodes)
         self._idle_time = now
         own_seconds = self._delivery_end_time - self._delivery_start_time
-        self._clock.delivery_seconds = round(own_seconds, 2)
+        self._clock.delivery_seconds = round(max(own_seconds, self._estimate_delivery_seconds()), 2)
         if now > self._delivery_end_time + own_seconds + _LATE_NODE_MARGIN_SECONDS:
             return frozenset()
         round_number = self._compute.computed_round

@@ -15,6 +15,7 @@ from protoblend.site.client.schedule import RoundSchedule
 # The connections are opened within this part of the time until the close.
 WINDOW_FRACTION = 0.4
 _MAX_WINDOW_SECONDS = 240.0
+_MIN_PROBE_DELAY_SECONDS = 0.5
 
 
 class ConnectionOpener:
@@ -38,7 +39,7 @@ class ConnectionOpener:
         while overload_seconds := ranking.get_overload_seconds():
             await asyncio.sleep(overload_seconds + random.uniform(0.5, 1))
         if not schedule.is_round_open:
-            await asyncio.sleep(random.uniform(0.5, 1))
+            await asyncio.sleep(_MIN_PROBE_DELAY_SECONDS + schedule.draw_delivery_delay())
         if not schedule.is_round_open:
             await schedule.probe_current_round(ranking.rank_nodes()[0])
         if not schedule.is_round_open:

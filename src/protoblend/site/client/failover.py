@@ -8,7 +8,6 @@ See journal/hedging.md and journal/recovery.md.
 import asyncio
 import contextlib
 import functools
-import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequence
@@ -27,7 +26,13 @@ from protoblend.site.client.requests import (
     is_node_unavailable,
 )
 from protoblend.site.client.routing import NodeRanking
-from protoblend.site.client.transport import Attempt, Transport, enable_keepalive, is_request_sent
+from protoblend.site.client.transport import (
+    CONNECT_TIMEOUT_SECONDS,
+    Attempt,
+    Transport,
+    enable_keepalive,
+    is_request_sent,
+)
 from protoblend.site.client.uplink import Uplink
 from protoblend.site.errors import ClusterUnavailableError
 
@@ -35,7 +40,8 @@ from protoblend.site.errors import ClusterUnavailableError
 HedgeTrigger = Callable[[Sequence[str]], Coroutine[Any, Any, None]]
 
 MIN_HEDGE_DELAY_SECONDS = 1.0
-# Added for a new connection: when handshakes queue at the nodes, a hedge only adds another.
+# The least that is added for a new connection: when handshakes queue at the nodes, a hedge only
+# adds another.
 HANDSHAKE_ALLOWANCE_SECONDS = 1.0
 # Two silent nodes usually mean overload, and a third node would need a new connection too.
 MIN_SECOND_HEDGE_DELAY_SECONDS = 8.0
@@ -70,11 +76,10 @@ class RetryPlan:
         self._ranking = ranking
         self._retry_at: dict[str, float] = {}
         self._tried_urls: set[str] = set()
-        self._overload_start_time = math.inf
         # Since the last backoff delay.
         self._failure_count = 0
-        # By cap: a long outage must not lengthen the first delay after a refusal.
-        self._backoff_counts = Counter[float]()
+        # By kind of failure: a long outage must not lengthen the first delay after a refusal.
+        self._start_times: dict[str, float] = {}
         self._refusal_counts = Counter[str]()
 
     def choose_node(self, busy_urls: Collection[str]) -> str | None:
@@ -105,7 +110,7 @@ class RetryPlan:
         is_shed = _is_shed(attempt, is_sent=is_sent)
         should_stay = (
             RETRY_HERE_HEADER in attempt.headers
-            and now < self._overload_start_time + MAX_RETRY_HERE_SECONDS
+            and now < self._start_times.get("overload", now) + MAX_RETRY_HERE_SECONDS
         )
         if should_stay:
             next_urls = list(filter(self._ranking.is_connected, next_urls))
@@ -120,17 +125,19 @@ class RetryPlan:
         self._failure_count = 0
         if should_stay or attempt.status == 429:
             blocked_seconds = retry_after_seconds + _TIMER_RESOLUTION_SECONDS
-        if is_shed or should_stay:
-            self._overload_start_time = min(self._overload_start_time, now)
-            return blocked_seconds + timing.draw_overload_seconds(now - self._overload_start_time)
-        cap_seconds = (
-            timing.REFUSED_BACKOFF_CAP_SECONDS
-            if attempt.status or is_timeout
-            else timing.OFFLINE_BACKOFF_CAP_SECONDS
-        )
-        self._backoff_counts[cap_seconds] += 1
-        return blocked_seconds + timing.draw_backoff_seconds(
-            self._backoff_counts[cap_seconds], cap_seconds
+        min_seconds, max_seconds = timing.MIN_BACKOFF_SECONDS, timing.REFUSED_BACKOFF_CAP_SECONDS
+        if is_shed or should_stay or is_timeout:
+            kind = "timeout" if is_timeout else "overload"
+            min_seconds = timing.MIN_OVERLOAD_BACKOFF_SECONDS
+        elif attempt.status:
+            kind = "refusal"
+        else:
+            # The fleet then returns no faster than the cluster has sent its blends.
+            min_seconds = max(min_seconds, min(self._ranking.expected_blend_seconds, max_seconds))
+            kind, max_seconds = "offline", timing.OFFLINE_BACKOFF_CAP_SECONDS
+        elapsed_seconds = now - self._start_times.setdefault(kind, now)
+        return blocked_seconds + timing.draw_retry_seconds(
+            elapsed_seconds, min_seconds, max_seconds
         )
 
 
@@ -257,7 +264,8 @@ class Dispatcher:
         needs_handshake = not all(map(self.ranking.is_connected, involved_urls))
         if len(urls) > 1 or (urls and self.ranking.is_suspect(involved_urls[-1])):
             delay_seconds = max(MIN_SECOND_HEDGE_DELAY_SECONDS, len(urls) * delay_seconds)
-        return delay_seconds + HANDSHAKE_ALLOWANCE_SECONDS * needs_handshake
+        allowance_seconds = min(self.ranking.get_reconnection_seconds(), CONNECT_TIMEOUT_SECONDS)
+        return delay_seconds + max(HANDSHAKE_ALLOWANCE_SECONDS, allowance_seconds) * needs_handshake
 
     def _start_attempt(
         self, request: Request[Any], url: str, *, is_last: bool = False

@@ -135,11 +135,11 @@ class BlendPoll:
         """Return the seconds for which a large fleet explains the silence of the polled node."""
         if self._has_silent_standby:
             return 0
-        return self._get_seconds_until_close() + 2 * self._schedule.expected_blend_seconds
+        return self._get_seconds_until_close() + 2 * self._ranking.expected_blend_seconds
 
     def _get_expected_silence_seconds(self) -> float:
         """Return the time for which a watch would only take CPU time from the blends."""
-        seconds = min(self._schedule.expected_blend_seconds, MAX_EXPECTED_BLEND_SECONDS)
+        seconds = min(self._ranking.expected_blend_seconds, MAX_EXPECTED_BLEND_SECONDS)
         seconds *= random.uniform(1, MAX_EXPECTED_BLEND_FACTOR)
         return min(
             self._get_seconds_until_close() + seconds,
@@ -236,6 +236,7 @@ class BlendPoll:
             interval_seconds = max(MIN_HEDGE_DELAY_SECONDS, silence_seconds / 2) - held_seconds
             await asyncio.sleep(min(interval_seconds, remaining_seconds + 0.01))
         self._dispatcher.enable_keepalive()
+        late_seconds = max(late_seconds, 2 * self._ranking.get_reconnection_seconds())
         limit_seconds = _clamp(late_seconds, MIN_UNWATCHED_SECONDS, MAX_UNWATCHED_SECONDS)
         delay_seconds = max(0, limit_seconds - get_silence_seconds())
         max_seconds = min(
@@ -248,25 +249,19 @@ class BlendPoll:
     async def _connect_standby(self, polled_urls: Sequence[str], start_time: float) -> bool:
         """Open a missing second connection. Return as `_check_polled_nodes` does."""
         urls = [url for url in self._ranking.rank_nodes() if url not in polled_urls]
-        if (
-            not urls
-            or self._find_standby(polled_urls)
-            or self._is_recovering(*polled_urls, urls[0])
-        ):
+        if not urls or self._find_standby(polled_urls) or self._is_recovering():
             return True
         self._dispatcher.enable_keepalive()
         delay_seconds = random.uniform(MIN_CONNECT_DELAY_SECONDS, MAX_CONNECT_DELAY_SECONDS)
         await asyncio.sleep(max(start_time, self._close_time) + delay_seconds - time.monotonic())
         return await self._check_polled_nodes(urls[0], polled_urls)
 
-    def _is_recovering(self, *urls: str) -> bool:
-        """Whether other sites may still need their first connection to the nodes at `urls`."""
+    def _is_recovering(self) -> bool:
+        """Whether a second connection of every site would delay other sites' first ones."""
         ranking = self._ranking
-        if ranking.get_overload_seconds() or any(map(ranking.has_failed_recently, urls)):
-            return True
-        # Where blends are always this late, every site that has lost its standby would connect.
-        is_silence_usual = self._schedule.expected_blend_seconds > MIN_CONNECT_DELAY_SECONDS / 2
-        return is_silence_usual and ranking.get_suspect_seconds() > 0
+        is_large_fleet = ranking.get_reconnection_seconds() > MIN_CONNECT_DELAY_SECONDS
+        has_failure = ranking.get_suspect_seconds() > 0
+        return ranking.get_overload_seconds() > 0 or (is_large_fleet and has_failure)
 
     def _find_standby(self, polled_urls: Sequence[str]) -> str | None:
         urls = filter(self._ranking.is_connected, self._ranking.rank_nodes())

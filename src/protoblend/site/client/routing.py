@@ -11,6 +11,8 @@ from urllib.parse import urlsplit
 SUSPECT_SECONDS = 30.0
 # For this long after a shed handshake, other sites may still need one for their blend.
 OVERLOAD_SECONDS = 60.0
+# A handshake costs a node about this many times as much as a blend.
+_HANDSHAKE_COST_FACTOR = 4
 
 
 def parse_node_url(url: str) -> str:
@@ -35,11 +37,13 @@ class NodeRanking:
         # Sites that share a configuration must not all start with the same node.
         random.shuffle(self._configured_urls)
         self.owner_urls: list[str] = []
+        # How long the previous round's blends took, which measures the fleet against its cluster.
+        self.expected_blend_seconds = 0.0
         # The owners of an earlier run. They rank last, in case every configured node is gone.
         self._saved_urls: list[str] = []
         self._failed_at: dict[str, float] = {}
-        # Unlike `_failed_at`, these stay when the node answers again.
-        self._latest_failure_times: dict[str, float] = {}
+        # Of any node. Unlike `_failed_at`, it stays when the node answers again.
+        self._latest_failure_time = -math.inf
         self._overload_time = -math.inf
         self._answered_at: dict[str, float] = {}
 
@@ -65,12 +69,11 @@ class NodeRanking:
 
     def get_suspect_seconds(self) -> float:
         """Return the time until the latest failure of any node is `SUSPECT_SECONDS` old."""
-        failure_time = max(self._latest_failure_times.values(), default=-math.inf)
-        return max(0, failure_time + SUSPECT_SECONDS - time.monotonic())
+        return max(0, self._latest_failure_time + SUSPECT_SECONDS - time.monotonic())
 
-    def has_failed_recently(self, url: str) -> bool:
-        """Whether the node failed within `SUSPECT_SECONDS`, even if it has answered since."""
-        return time.monotonic() - self._latest_failure_times.get(url, -math.inf) < SUSPECT_SECONDS
+    def get_reconnection_seconds(self) -> float:
+        """Return an estimate of the time that the cluster needs for one handshake of each site."""
+        return _HANDSHAKE_COST_FACTOR * self.expected_blend_seconds
 
     def get_overload_seconds(self) -> float:
         """Return the time until the latest shed handshake is `OVERLOAD_SECONDS` old."""
@@ -94,7 +97,7 @@ class NodeRanking:
                 self.owner_urls = [parse_node_url(entry) for entry in owners_header.split(",")]
 
     def record_failure(self, url: str) -> None:
-        self._failed_at[url] = self._latest_failure_times[url] = time.monotonic()
+        self._failed_at[url] = self._latest_failure_time = time.monotonic()
         self.record_disconnection(url)
 
     def record_disconnection(self, url: str) -> None:

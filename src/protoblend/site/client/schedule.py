@@ -1,5 +1,6 @@
 """The open round and its close, as the nodes report them, on the site's monotonic clock."""
 
+import random
 import time
 
 from protoblend.protocol.messages import CurrentRound
@@ -10,14 +11,13 @@ from protoblend.site.client.state import SiteState
 
 # A restored cluster numbers its first round by Unix milliseconds.
 _MIN_RESTORE_ROUND_GAP = 1000
+_MIN_SPREAD_SECONDS = 1.0
 
 
 class RoundSchedule:
     def __init__(self, dispatcher: Dispatcher, state: SiteState) -> None:
         # How often the round number has jumped so far that the cluster may have been restored.
         self.restore_count = 0
-        # How long the previous round's blends took.
-        self.expected_blend_seconds = 0.0
         # None until a node of feature level 5 has answered.
         self.configuration: SiteConfiguration | None = None
         self._highest_round = 0
@@ -25,6 +25,8 @@ class RoundSchedule:
         self._state = state
         self._round = 0
         self._close_time = 0.0
+        # Of the latest known round. It is too short if the node did not know the round's start.
+        self.round_seconds = 0.0
         self._algorithm_version = 1
 
     @property
@@ -65,10 +67,21 @@ class RoundSchedule:
         if current.round >= self._round:
             self._round, self._algorithm_version = current.round, current.algorithm_version
             self._close_time = time.monotonic() + current.seconds_until_close
+            self.round_seconds = current.seconds_since_close + current.seconds_until_close
             self.configuration = current.configuration or self.configuration
         # A node that has just restarted reports 0.
-        self.expected_blend_seconds = current.expected_blend_seconds or self.expected_blend_seconds
+        if current.expected_blend_seconds:
+            self._dispatcher.ranking.expected_blend_seconds = current.expected_blend_seconds
         return current
+
+    def draw_delivery_delay(self) -> float:
+        """Return a delay that keeps a request away from the latest close's blends."""
+        expected_seconds = self._dispatcher.ranking.expected_blend_seconds
+        delivery_seconds = min(2 * expected_seconds, self.round_seconds / 8)
+        close_time = self._close_time - self.round_seconds * self.is_round_open
+        elapsed_seconds = max(0, time.monotonic() - close_time)
+        remaining_seconds = max(0, delivery_seconds - elapsed_seconds)
+        return remaining_seconds + random.uniform(0, max(_MIN_SPREAD_SECONDS, delivery_seconds))
 
     async def get_open_round(self) -> tuple[int, int]:
         """Return the open round and its algorithm version. Both are cached until its close."""

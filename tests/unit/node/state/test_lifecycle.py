@@ -93,3 +93,15 @@ async def test_batches_are_paced_during_a_long_delivery_or_saturation(node, caus
         for _ in range(12):
             await node.get_status(0.25)
         assert (node.batch_interval_seconds > 0) is is_active
+
+
+@pytest.mark.parametrize(("closed_site_count", "expected_seconds"), [(0, 5.0), (30_000, 0.5)])
+def test_node_that_has_delivered_no_round_estimates_the_blend_time_from_the_fleet(
+    monkeypatch, closed_site_count, expected_seconds
+):
+    monkeypatch.setattr(lifecycle, "get_cpu_count", lambda: 4)
+    node = Node()
+    closed_rounds = {1: SimpleNamespace(site_count=closed_site_count)}
+    node.current_state = SimpleNamespace(round=2, closed_rounds=closed_rounds, sites=range(300_000))
+    node._lifecycle._list_computing_urls()
+    assert node.delivery_seconds == expected_seconds

@@ -8,12 +8,13 @@ import pytest
 
 from protoblend import ClusterUnavailableError
 from protoblend.protocol.errors import ErrorCode
+from protoblend.site.client import failover
 from protoblend.site.client.failover import RetryPlan
 from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.timing import (
     LatencyEstimate,
     draw_backoff_seconds,
-    draw_overload_seconds,
+    draw_retry_seconds,
 )
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
@@ -141,25 +142,60 @@ async def test_observer_sees_every_attempt_but_no_token(cluster, client, uploads
     assert TOKEN not in repr(attempts)
 
 
-def fail_attempts(monkeypatch, failures):
-    """Return the node index and the longest next delay, for each (error, duration_seconds)."""
+def fail_attempts(monkeypatch, failures, expected_blend_seconds=0.0):
+    """Return the node index and the longest next delay, for each (error, duration_seconds).
+
+    An integer error is a response's status.
+    """
     monkeypatch.setattr(random, "uniform", max)
-    urls = [f"https://node{index}" for index in range(3)]
+    clock = SimpleNamespace(monotonic=lambda: now)
+    monkeypatch.setattr(failover, "time", clock)
+    now, urls = 0.0, [f"https://node{index}" for index in range(3)]
     ranking = NodeRanking(urls)
     ranking.record_answer(urls[0], ",".join(urls[:2]))
+    ranking.expected_blend_seconds = expected_blend_seconds
     plan, results = RetryPlan(ranking), []
     for error, seconds in failures:
         ranking.record_failure(url := plan.choose_node(()))
+        status = error if isinstance(error, int) else None
         attempt = SimpleNamespace(
-            node_url=url, status=None, headers={}, error=error, duration_seconds=seconds
+            node_url=url, status=status, headers={}, body=b"", error=error, duration_seconds=seconds
         )
-        results.append((urls.index(url), round(plan.record_failure(attempt, is_sent=False), 1)))
+        now += seconds
+        delay_seconds = plan.record_failure(attempt, is_sent=bool(status))
+        now += delay_seconds
+        results.append((urls.index(url), round(delay_seconds, 1)))
     return results
 
 
-def test_every_timeout_is_followed_by_a_growing_backoff(monkeypatch):
+def test_every_timeout_is_followed_by_a_backoff_that_grows_after_the_blend_deadline(monkeypatch):
     results = fail_attempts(monkeypatch, 7 * [("timeout", 10)])
-    assert results == [(0, 0.4), (1, 0.8), (2, 1.6), (0, 3.2), (1, 6.4), (2, 12.8), (0, 15)]
+    assert results == [(0, 2), (1, 4), (2, 6), (0, 2), (1, 2), (2, 15), (0, 15)]
+
+
+def test_site_returns_within_a_third_of_the_time_for_which_nodes_have_refused(monkeypatch):
+    delays = [delay for _, delay in fail_attempts(monkeypatch, 150 * [(503, 0)])]
+    for elapsed_seconds, delay_seconds in zip(
+        itertools.accumulate(delays), delays[1:], strict=False
+    ):
+        assert delay_seconds <= max(0.4, elapsed_seconds / 3 + 0.2)
+    assert delays[-1] == 15
+
+
+@pytest.mark.parametrize(("expected_blend_seconds", "limit_seconds"), [(0.3, 3), (8, 8), (40, 15)])
+def test_larger_fleet_retries_refused_connections_less_often(
+    monkeypatch, expected_blend_seconds, limit_seconds
+):
+    results = fail_attempts(monkeypatch, 300 * [("refused", 0)], expected_blend_seconds)
+    assert results[-3:] == [(0, 0), (1, 0), (2, limit_seconds)]
+
+
+async def test_large_fleet_opens_no_connection_for_a_hedge_of_a_busy_node(cluster, client, uploads):
+    cluster.expected_blend_seconds = 10
+    await client.get_current_round()
+    cluster.nodes[0].fault = delay_responses(2.5)
+    await client.send_upload(uploads[0])
+    assert [len(node.client_ports) for node in cluster.nodes] == [1, 0, 0]
 
 
 def test_after_hours_of_timeouts_a_site_still_tries_a_node_every_25_seconds(monkeypatch):
@@ -169,8 +205,8 @@ def test_after_hours_of_timeouts_a_site_still_tries_a_node_every_25_seconds(monk
 
 
 def test_shed_handshake_after_an_outage_backs_off_anew_and_stays_with_the_owner(monkeypatch):
-    results = fail_attempts(monkeypatch, 15 * [("refused", 0.01)] + 3 * [("reset", 1.1)])
-    assert results[12:] == [(0, 0), (1, 0), (2, 3), (0, 2), (0, 2), (0, 2)]
+    results = fail_attempts(monkeypatch, 150 * [("refused", 1e-3)] + 3 * [("reset", 1.1)])
+    assert results[147:] == [(0, 0), (1, 0), (2, 3), (0, 2), (0, 2), (0, 2.1)]
 
 
 @pytest.mark.parametrize(("retry_count", "limit_seconds"), [(1, 0.4), (3, 1.6), (10_000, 3.0)])
@@ -183,7 +219,8 @@ def test_backoff_has_full_jitter(retry_count, limit_seconds):
 
 def test_overload_delay_grows_with_the_overload(monkeypatch):
     monkeypatch.setattr(random, "uniform", max)
-    assert list(map(draw_overload_seconds, (0, 21, 29, 40, 60, 600))) == [2, 7, 5, 2, 15, 15]
+    delays = [draw_retry_seconds(seconds, 2) for seconds in (0, 21, 29, 40, 60, 600)]
+    assert delays == [2, 7, 5, 2, 15, 15]
 
 
 def test_latency_estimate_ignores_one_outlier_and_follows_a_change():

@@ -9,7 +9,6 @@ import pytest
 from protoblend.site.client import polling
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import delay_responses, never_answer
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 async def upload_after_failure(cluster, client, upload, failed_node):
@@ -38,7 +37,7 @@ async def test_paused_owner_is_left_within_4_seconds_soon_after_another_failure(
 
 
 @pytest.mark.parametrize(
-    ("failed_indices", "expected_blend_seconds"), [([0], 0.1), ([1, 2], 0.1), ([2], 14)]
+    ("failed_indices", "expected_blend_seconds"), [([0], 0.6), ([1, 2], 0.6), ([2], 0.6), ([2], 14)]
 )
 async def test_restarted_or_large_cluster_gets_no_handshake_for_a_late_blend(
     cluster, client, uploads, failed_indices, expected_blend_seconds
@@ -166,16 +165,9 @@ async def test_no_watch_is_sent_while_the_blend_is_not_later_than_expected(
     assert (cluster.nodes[1].count_requests("GET", "/current") > 1) is has_watch
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="pause_after_restart_is_noticed_late: after a full restart, a client opens no standby "
-    "connection for 5 to 40 s",
-)
 async def test_paused_owner_is_left_within_4_seconds_after_a_full_restart(cluster, client, uploads):
     for node in cluster.nodes:
         await upload_after_failure(cluster, client, uploads[0], node)
     cluster.nodes[0].fault, cluster.owners = never_answer, cluster.nodes[1:2]
     cluster.close_round()
-    with check_promise(TimeoutError):
-        await asyncio.wait_for(client.wait_for_blend(), 4)
+    assert (await asyncio.wait_for(client.wait_for_blend(), 4)).round == 1
