@@ -58,21 +58,32 @@ def resume_process(pid):
 
 
 class FaultCluster:
-    def __init__(self, local, admin, network, seed):
+    def __init__(self, local, admin, network, seed, scaled_code=None):
         self.local = local
         self.admin = admin
         self.network = network
         self.seed = seed
         self.random = random.Random(seed)
         self.names = [node.name for node in local.cluster.aggregators]
-        self.injectors = {
-            name: Injector(local.directory / "faults" / name) for name in local.node_names
-        }
+        self._scaled_code = scaled_code
+        self.injectors = {name: self._create_injector(name) for name in local.node_names}
         for name, host in network.source_hosts.items() if network else ():
             self.injectors[name].environment["FAULT_SOURCE_HOST"] = host
         self._probe_token = None
         self._upload_count = 0
         self._payload_keys_by_round = {}
+
+    def _create_injector(self, name):
+        injector = Injector(self.local.directory / "faults" / name)
+        if self._scaled_code is not None:
+            self.scale_thresholds(injector.environment, self._scaled_code)
+        return injector
+
+    def scale_thresholds(self, environment, scaled_code):
+        scaled_code.add_to_environment(environment, self.local.directory / "thresholds")
+
+    def list_crossed_thresholds(self):
+        return set(os.listdir(self.local.directory / "thresholds"))
 
     def list_others(self, *names):
         return [name for name in self.names if name not in names]
@@ -90,7 +101,7 @@ class FaultCluster:
         """Write the bundle of one more node, and return its name."""
         name = add_node(self.local.cluster, role).name
         self.local.cluster = load_cluster(self.local.directory)
-        self.injectors[name] = Injector(self.local.directory / "faults" / name)
+        self.injectors[name] = self._create_injector(name)
         return name
 
     def count_log_lines(self, name, text):
