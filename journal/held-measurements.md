@@ -46,5 +46,19 @@ The rows alone cannot tell these from ordinary ones:
 - A part of the features, if no block of the site shows their spread.
 - A hold with a changing gain, or with noise in its last digits, at a site that has almost no other rows.
 
-In the other direction, a sensor shares nothing if 8 or more constant, nonzero columns of 4 values outnumber its live ones 4 to 1. `--ignore-column` removes them, as a warning says.
-A fraction counts twice, so 4 constant fractions beside one live column are enough. A class that is 400 times quieter than the site's others is withheld too.
+In the other direction, a class that is 400 times quieter than the site's others is withheld.
+
+## Constant columns
+
+At first a sensor shared nothing if constant columns outnumbered its live ones 4 to 1, because [its rows equal those of a stalled sensor](bugs/bug-constant-columns-stop-sharing.md).
+No test of the rows separates the two, so the upload must suit both. Cells are the mean error in people of 16 simulated sites in two cohorts, with 3 live and 29 constant columns, over 3 seeds.
+The three figures are of sites with 66 labels, with 9 labels of 0 to 2, and with none.
+
+| Constant columns | Identity encoder | 16 of 32 dimensions | Quadratic encoder | A stalled sensor's measurement |
+|---|---|---|---|---|
+| Withhold the prototypes | 1.45, 3.81, no count | 1.43, 3.70, no count | 1.36, 3.60, no count | Exact in the unlabelled mean |
+| Publish them | 1.46, 1.75, 1.48 | 1.45, 1.78, 1.57 | 1.39, 1.94, 2.01 | Exact in both |
+| **Round down to a power of two** | 1.47, 1.77, 1.57 | 1.45, 1.80, 4.51 | 1.39, 1.99, 2.51 | Known within a factor of 2 |
+
+The grid is public, so that like sensors stay alike. A site ignores its constant features, but an encoder that is not invertible mixes the rounding error into the live ones.
+Sites without labels then count worse than a constant would. So only invertible encoders round, and the others still withhold.

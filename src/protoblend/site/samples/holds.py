@@ -10,6 +10,7 @@ from functools import cached_property
 import numpy as np
 
 from protoblend.site.arrays import Booleans, Floats, Rows
+from protoblend.site.encoder import FeatureEncoder, is_invertible
 from protoblend.site.samples.block_log import BLOCK_SIZE
 
 # Two rows have one measurement if they share this many times as many values as differ. Zeros do
@@ -129,16 +130,7 @@ class HoldDetector:
 
     def _compare_values(self, first: Floats, second: Floats) -> Booleans:
         tolerances = np.minimum(self._tolerances, _TOLERANCE_RATIO * np.abs(first))
-        is_equal = np.abs(first - second) <= tolerances
-        is_shared = is_equal & (first != 0)
-        counts = is_shared.sum(axis=1)
-        is_match = counts >= _MIN_SHARED_RATIO * (~is_equal).sum(axis=1)
-        if is_match.any():
-            values = np.sort(np.where(is_shared, first, np.nan)[is_match])
-            is_match[is_match] = (
-                counts[is_match] + (values % 1 > 0).sum(axis=1) >= _MIN_SHARED_COUNT
-            ) & (1 + (np.diff(values) > 0).sum(axis=1) >= _MIN_DISTINCT_COUNT)
-        return np.asarray(is_match)
+        return _find_measurements(first, np.abs(first - second) <= tolerances)
 
     def _align_offset(self, first: Floats, second: Floats) -> Floats:
         offsets = first[:, self._alignment_indices] - second[:, self._alignment_indices]
@@ -148,6 +140,37 @@ class HoldDetector:
         divisors = second[:, self._alignment_indices]
         gains = first[:, self._alignment_indices] / np.where(divisors, divisors, np.inf)
         return np.asarray(second * np.sort(gains)[:, [gains.shape[1] // 2]])
+
+
+def find_held_columns(rows: Rows, encoder: FeatureEncoder) -> Booleans:
+    """Mark the constant columns of `[row, feature]`, if they could be one held measurement.
+
+    They may also be settings. The rows cannot tell, so pass them to `round_columns`. None is
+    marked unless `encoder` is invertible, because peers could not ignore the rounding error.
+    """
+    is_constant = (rows == rows[:1]).all(axis=0) & is_invertible(encoder)
+    return np.asarray(is_constant & _find_measurements(rows[:1], is_constant[None]).any())
+
+
+def round_columns(rows: Rows, is_held: Booleans) -> Rows:
+    """Reduce the `is_held` columns to a sign and a power of two, which like sensors share."""
+    if is_held.any():
+        rows, values = rows.copy(), rows[:, is_held]
+        rows[:, is_held] = np.ldexp(np.sign(values) / 2, np.frexp(values)[1])
+    return rows
+
+
+def _find_measurements(rows: Floats | Rows, is_equal: Booleans) -> Booleans:
+    """Mark the rows of `[row, feature]` whose `is_equal` values make up one measurement."""
+    is_shared = is_equal & (rows != 0)
+    counts = is_shared.sum(axis=1)
+    is_match = counts >= _MIN_SHARED_RATIO * (~is_equal).sum(axis=1)
+    if is_match.any():
+        values = np.sort(np.where(is_shared, rows, np.nan)[is_match])
+        is_match[is_match] = (
+            counts[is_match] + (values % 1 > 0).sum(axis=1) >= _MIN_SHARED_COUNT
+        ) & (1 + (np.diff(values) > 0).sum(axis=1) >= _MIN_DISTINCT_COUNT)
+    return np.asarray(is_match)
 
 
 def _compute_spreads(rows: Floats | Rows) -> Floats:

@@ -1,5 +1,6 @@
 """The prototypes that a site publishes: each class's mean over its complete blocks, with noise."""
 
+import dataclasses
 import functools
 import logging
 from typing import cast
@@ -9,7 +10,7 @@ import numpy as np
 from protoblend.site.arrays import Booleans, ClassMeans, Floats, Integers, Rows, find_finite_rows
 from protoblend.site.encoder import Encoder, FeatureEncoder
 from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE
-from protoblend.site.samples.holds import HoldDetector
+from protoblend.site.samples.holds import HoldDetector, find_held_columns, round_columns
 from protoblend.site.samples.masking import Blocks, mask_held_values, mask_sum
 from protoblend.site.samples.store import SampleStore
 
@@ -19,8 +20,8 @@ _MAX_AFFINE_ERROR = 1e-3
 _MAX_FLOAT32 = float(np.finfo(np.float32).max)
 _HELD_WARNING = (
     "the site shares no prototype, because at least 80% of the features do not change between the "
-    "samples of a count. Check that the sensor measures anew for each row, and remove constant "
-    "columns, as with --ignore-column"
+    "samples of a count. Check that the sensor measures anew for each row. If those features are "
+    "settings, label a second count, or remove them with --ignore-column"
 )
 
 _logger = logging.getLogger("protoblend.site")
@@ -28,27 +29,31 @@ _logger = logging.getLogger("protoblend.site")
 
 def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMeans:
     """One class at a time, so that a prototype's rounding depends on no other class."""
+    store, is_rounded = _round_held_columns(store, encoder)
     classes, secret = _encode_classes(store, encoder), store.mask_secret
     labels, counts, means, held_class_count = [], [], [], 0
     if classes:
         site_features = store.samples["features"][
             _group_samples(store, store.find_published_samples())[0]
         ]
-        detector = HoldDetector(site_features)
+        detector = HoldDetector(site_features * ~is_rounded)
         site_features = site_features.reshape(-1, site_features.shape[2])
     for label, (rows, is_member) in classes.items():
         blocks = _create_blocks(store, is_member)
-        is_held = detector.find_held_blocks(blocks.rows)
-        is_quiet = detector.find_quiet_blocks(blocks.rows, is_held)
+        measurements = blocks.rows * ~is_rounded
+        is_held = detector.find_held_blocks(measurements)
+        is_quiet = detector.find_quiet_blocks(measurements, is_held)
         is_held &= ~is_quiet
-        if not (is_selected := detector.select_blocks(blocks.rows, is_held, is_quiet)).any():
+        if not (is_selected := detector.select_blocks(measurements, is_held, is_quiet)).any():
             held_class_count += 1
             continue
         if not is_selected.all():
             _, indices = np.unique(store.memberships.blocks[is_member], return_inverse=True)
             rows, is_member[is_member] = rows[is_selected[indices]], is_selected[indices]
             blocks = _create_blocks(store, is_member)
-        held_spreads = detector.estimate_held_spreads(blocks.rows, is_held[is_selected])
+        held_spreads = detector.estimate_held_spreads(
+            measurements[is_selected], is_held[is_selected]
+        )
         total = store.samples["features"][is_member].sum(axis=0, dtype=np.float64)
         # An affine map commutes with the mean. A mask on its output could be projected away.
         mean = mask_sum(total, blocks, None, site_features, secret)
@@ -74,6 +79,20 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
         _logger.warning(_HELD_WARNING)
     means_array = np.reshape(means, (-1, encoder.dimension))
     return ClassMeans(np.array(labels, np.int64), np.array(counts, np.float64), means_array)
+
+
+def _round_held_columns(
+    store: SampleStore, encoder: FeatureEncoder
+) -> tuple[SampleStore, Booleans]:
+    """Round and mark the held columns of the whole site. One class alone is judged as a hold."""
+    is_published, features = store.find_published_samples(), store.samples["features"]
+    is_held = np.zeros(features.shape[1], bool)
+    if len(np.unique(store.samples["label"][is_published])) > 1:
+        is_held = find_held_columns(features[is_published], encoder)
+    if is_held.any():
+        store = dataclasses.replace(store, samples=store.samples.copy())
+        store.samples["features"] = round_columns(features, is_held)
+    return store, is_held
 
 
 def _encode_mean(

@@ -6,6 +6,7 @@ import pytest
 from benchmarks.upload_privacy import QuadraticEncoder
 from protoblend import SiteModel, create_encoder
 from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.toy_site import create_blend
 
 FEATURE_COUNT, LABEL = 32, 7
 MEANS = np.random.default_rng(0).uniform(10, 40, FEATURE_COUNT)
@@ -167,13 +168,74 @@ def test_site_warns_if_every_class_is_withheld(caplog, ordinary_count):
     assert ("shares no prototype" in caplog.text) == (not ordinary_count)
 
 
+def create_constant_model(convert=np.asarray, live_count=2, encoder=None, count_range=(0, 4, 8)):
+    """Return a model with one value in all but its last `live_count` columns, and its samples."""
+    labels = np.repeat(count_range, 30)
+    rows = hold_rows(draw_rows(len(labels), deviation=3) + labels[:, None], live_count=live_count)
+    model, rows = create_model(0, encoder), convert(rows)
+    model.add_samples(rows, labels, ids=range(len(rows)))
+    return model, rows, labels
+
+
+@pytest.mark.parametrize("convert", [np.asarray, np.round])
+@pytest.mark.parametrize("live_count", [1, 2, 6])
+def test_sensor_with_mostly_constant_columns_shares_only_their_magnitudes(convert, live_count):
+    model, rows, labels = create_constant_model(convert, live_count)
+    upload = model.build_upload()
+    assert upload.classes == (0, 4, 8)
+    assert min(upload.sample_counts) > 24
+    means = np.array([rows[labels == label].mean(axis=0) for label in upload.classes])
+    assert compute_error(upload.get_prototypes()[:, -live_count:], means[:, -live_count:]) < 1
+    magnitudes = np.exp2(np.floor(np.log2(rows[0, :-live_count])))
+    assert compute_error(upload.get_prototypes()[:, :-live_count], magnitudes) < 0.2
+
+
+def test_upload_is_the_same_for_other_constants_of_that_magnitude():
+    def build_upload(value):
+        rows = np.c_[draw_rows(300)[:, :2], np.tile(value + np.arange(8), (300, 1))]
+        model = SiteModel(create_encoder(10))
+        model.add_samples(rows[:30], np.arange(30) % 2)
+        model.add_unlabelled_rows(rows)
+        return model.build_upload()
+
+    first, second = build_upload(16.5), build_upload(23.25)
+    assert first.classes == (0, 1)
+    assert first.prototypes == second.prototypes
+    assert np.array_equal(first.get_unlabelled_mean()[2:], np.full(8, 16))
+
+
+def test_hold_of_the_live_columns_of_such_a_sensor_is_withheld():
+    model, rows, _ = create_constant_model(live_count=6)
+    held = hold_rows(rows[:30])
+    held[:, -6:-1] += 0.5
+    assert publish_rows(model, held)[0] == 0
+
+
+def test_site_without_labels_counts_with_the_blend_of_such_sensors():
+    peer, rows, labels = create_constant_model(live_count=6, count_range=range(11))
+    model = create_model(0)
+    model.add_unlabelled_rows(rows)
+    model.apply_blend(create_blend(model.encoder, peer.build_upload().get_prototypes(), range(11)))
+    assert np.abs(model.predict(rows) - labels).mean() < 1.2
+
+
 @pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="constant_columns_stop_sharing")
-def test_sensor_with_mostly_constant_columns_shares():
-    rows = np.c_[draw_rows(30)[:, :2], np.tile(np.arange(1, 9), (30, 1))]
-    assert publish_rows(SiteModel(create_encoder(9)), rows[:, :9])[0] == 30
-    count = publish_rows(SiteModel(create_encoder(10)), rows)[0]
+def test_sensor_with_mostly_constant_columns_shares_through_a_narrower_encoder():
+    model = create_constant_model(encoder=create_encoder(FEATURE_COUNT, 16))[0]
     with check_promise():
-        assert count == 30
+        assert model.build_upload().classes
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="narrow_hold_looks_like_quiet_room"
+)
+def test_upload_does_not_show_a_held_measurement_of_seven_integers():
+    rows = hold_rows(draw_rows(30, deviation=0.6)[:, :8]).round()
+    model = SiteModel(create_encoder(8))
+    model.add_samples(draw_rows(60, 2, deviation=0.6)[:, :8].round(), np.arange(60) % 4)
+    count, prototype = publish_rows(model, rows)
+    with check_promise():
+        assert count == 0 or compute_error(prototype[:7], rows[0, :7]) > 0.6 * 0.4
 
 
 def test_only_block_of_a_site_may_have_two_proportional_rows():
