@@ -124,3 +124,16 @@ def test_site_without_labels_gets_no_other_hardware_beside_one_labelled_site():
     cohorts = list_peer_cohorts(prepare_round(create_fleet(1)), "bus.a-9")
     with check_promise():
         assert cohorts <= {"bus.a"}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="untagged_small_cohorts_mix: only a large gap separates cohorts without tags",
+)
+def test_small_cohorts_without_tags_or_a_large_gap_stay_separate():
+    prepared = prepare_round(create_fleet(2, has_tags=False, noise=1.1))
+    cohorts = set().union(*(list_peer_cohorts(prepared, f"bus.{x}-0") for x in "abcd"))
+    assert cohorts
+    with check_promise():
+        assert {cohort.split(".")[0] for cohort in cohorts} == {"bus"}

@@ -192,6 +192,41 @@ def test_frozen_sensor_loses_ok_although_it_adds_some_noise():
         assert ok_share == 0
 
 
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="resting_integers_are_uncertain")
+def test_sensor_of_two_integers_may_rest_in_an_empty_room():
+    room = LinearRoom(2)
+    model, rows = room.train_model(np.rint), np.rint(room.base)[None].repeat(400, axis=0)
+    assert compute_ok_share(copy.copy(model).count_rows(np.rint(room.draw_rows([0] * 400)))) > 0.9
+    rows[100::100, 0] += 1
+    ok_share = compute_ok_share(model.count_rows(rows))
+    with check_promise():
+        assert ok_share > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="ambient_column_loses_ok")
+def test_column_that_is_unrelated_to_the_count_may_leave_its_labelled_range():
+    room = LinearRoom(8)
+    room.step[0] = 0
+    model, rows = room.train_model(), room.draw_rows(room.draw_counts())
+    assert compute_ok_share(copy.copy(model).count_rows(rows)) > 0.9
+    rows[:, 0] += 30
+    ok_share = compute_ok_share(model.count_rows(rows))
+    with check_promise():
+        assert ok_share > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="rescaled_feature_keeps_ok")
+def test_rescaled_sensor_of_one_feature_has_no_ok_count_that_is_far_off():
+    room = LinearRoom(1)
+    model, counts = room.train_model(), room.draw_counts()
+    rows = room.draw_rows(counts)
+    estimates = [copy.copy(model).count_rows(scale * rows) for scale in (1, 0.7)]
+    shares = [np.mean((x.status == "ok") & (np.abs(x.counts - counts) > 3)) for x in estimates]
+    assert shares[0] < 0.01
+    with check_promise():
+        assert shares[1] < 0.01
+
+
 @pytest.mark.parametrize("name", ["looping", "partly frozen", "moved"])
 def test_statuses_depend_neither_on_batches_nor_on_restarts(name):
     room = LinearRoom(16)

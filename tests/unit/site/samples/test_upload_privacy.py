@@ -181,6 +181,14 @@ def test_many_deletions_reveal_no_sample(history_name, signal_name):
     assert measure_error(HISTORIES[history_name], signal_name, seeds) > 0.35
 
 
+@expect_failure("changed_rows_average_mask: a row that returns changed by 3% gets new noise")
+def test_rows_that_return_changed_by_3_percent_are_not_revealed():
+    assert measure_error(HISTORIES["100 resets, rerounded"], "64 floats", range(2)) > 0.35
+    error = measure_error(HISTORIES["100 resets, changed by 3%"], "64 floats", range(2))
+    with check_promise():
+        assert error > 0.35
+
+
 def test_deletions_reveal_no_common_factor_of_rows_in_many_blocks():
     assert measure_error(HISTORIES["35 deletions, 7 rows"], "common factor", range(8)) > 0.3
 
