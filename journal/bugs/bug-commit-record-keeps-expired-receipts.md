@@ -7,9 +7,7 @@ tag were still in `commit-record/1.entries`.
 
 **Fix.** A new file also starts every 16 rounds.
 
-**Still open.** etcd's write-ahead log has the same entries. etcd starts a new file only after 64 MB, and has no
-setting for that size. Replacing each member on a schedule would remove them, but would take a vote out of a healthy
-cluster.
+**etcd's write-ahead log** had the same entries, and got [another fix](../wal-rotation.md).
 
-**Test.** `test_old_entries_leave_the_files_of_a_small_fleet` in `tests/unit/control/consensus/test_record_log.py`.
-`test_an_expired_receipt_leaves_the_files_of_etcd` in `tests/faults/test_retention.py` is expected to fail.
+**Test.** `test_old_entries_leave_the_files_of_a_small_fleet` in `tests/unit/control/consensus/test_record_log.py`, and
+`test_an_expired_receipt_leaves_the_files_of_etcd` in `tests/faults/test_retention.py`.

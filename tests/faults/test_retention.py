@@ -11,7 +11,6 @@ from tests.support.faults.load import run_load
 from tests.support.faults.process_faults import PROCESS_FAULTS
 from tests.support.faults.scenarios import create_matrix, verify_recovery
 from tests.support.operations import run_round
-from tests.support.promises import BrokenPromiseError, check_promise
 
 UPLOAD_RETENTION_ROUNDS = 4
 
@@ -56,17 +55,50 @@ async def test_node_is_down_across_compaction(create_cluster, node_count, fault,
         )
 
 
+def list_wal_files(cluster, *names):
+    directories = map(cluster.get_data_directory, names or cluster.names)
+    return [path for directory in directories for path in directory.glob("etcd/member/wal/*.wal")]
+
+
+async def wait_for_deletion(paths):
+    """Three members write 128 MB each, and etcd deletes files every 30 s."""
+    await wait_until(lambda: not any(path.exists() for path in paths), 600)
+
+
 @pytest.mark.fault_matrix
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="etcd starts a new WAL file only after 64 MB"
-)
 async def test_an_expired_receipt_leaves_the_files_of_etcd(create_cluster):
-    cluster = await create_cluster(upload_retention_rounds=2, receipt_retention_rounds=2)
+    cluster = await create_cluster(
+        start=False, upload_retention_rounds=2, receipt_retention_rounds=2
+    )
+    for injector in cluster.injectors.values():
+        injector.environment["FAULT_WAL_AGE"] = "1"
+    cluster.start_nodes(*cluster.names)
+    await cluster.wait_until_ready()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
     digest = bytes.fromhex((await asyncio.to_thread(run_round, config, tokens))[0]["digest"])
     for _ in range(40):
         await asyncio.to_thread(run_round, config, tokens)
     await wait_until(lambda: 1 not in list_segment_numbers(cluster, "node1", "manifest"))
-    paths = list(cluster.get_data_directory("node1").glob("etcd/member/wal/*.wal"))
-    with check_promise():
-        assert [path.name for path in paths if digest in path.read_bytes()] == []
+    paths = list_wal_files(cluster)
+    assert [digest in path.read_bytes() for path in paths] == 3 * [True]
+    cluster.injectors["node1"].set_faults(wal_age_seconds=86400)
+    await wait_for_deletion(paths)
+    assert not any(digest in path.read_bytes() for path in list_wal_files(cluster))
+
+
+@pytest.mark.fault_matrix
+async def test_damage_to_every_running_write_ahead_log_needs_no_recovery(create_cluster):
+    cluster = await create_cluster()
+    async with run_load(cluster) as load:
+        await load.wait_for_full_round()
+        for path in (paths := list_wal_files(cluster)):
+            with path.open("r+b") as file:
+                file.seek(1024)
+                file.write(64 * b"\xa5")
+        await wait_for_deletion(paths)
+        with load.declare_outage():
+            await cluster.kill_nodes(*cluster.names)
+            cluster.start_nodes(*cluster.names)
+            await cluster.wait_until_ready()
+        await load.wait_for_full_round()
+    assert [cluster.count_log_lines(name, "rejoin") for name in cluster.names] == [0, 0, 0]

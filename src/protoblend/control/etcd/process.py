@@ -23,6 +23,7 @@ from protoblend.config.generations import read_generations
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.control.etcd.exits import find_exit_message
 from protoblend.control.etcd.versions import SUPPORTED_VERSIONS, is_supported
+from protoblend.control.etcd.wal import RETAINED_FILE_COUNT
 from protoblend.runtime.cpus import get_cpu_count
 
 logger = logging.getLogger("protoblend.etcd")
@@ -120,6 +121,7 @@ class EtcdProcess:
             # It would refuse a learner while any voter is down. A rejoin proves the quorum itself.
             "strict-reconfig-check": "false",
             "snapshot-count": _ENTRIES_PER_SNAPSHOT,
+            "max-wals": RETAINED_FILE_COUNT,
             # The WAL makes a write durable, so the database can follow in larger batches.
             "backend-batch-interval": "500ms",
             "quota-backend-bytes": _QUOTA_BYTES,

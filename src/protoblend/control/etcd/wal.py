@@ -18,6 +18,9 @@ from typing import BinaryIO
 
 import msgspec
 
+# With one file, etcd could delete the file that the guard's last checksum covers.
+RETAINED_FILE_COUNT = 2
+_READ_SIZE_BYTES = 1 << 20
 # A frame is a little-endian u64 (low 56 bits: record size; next 3 bits: padding), then the record.
 FRAME_HEADER_SIZE_BYTES = 8
 # The patterns match Protocol Buffers messages. No checksum covers a record's type, so it is unused.
@@ -55,7 +58,7 @@ def extend_wal_position(directory: Path, start: WalPosition, offset: int) -> Wal
     with (directory / start.file_name).open("rb") as file:
         os.fdatasync(file.fileno())
         file.seek(start.offset)
-        checksum = zlib.crc32(file.read(offset - start.offset), start.checksum)
+        checksum = _compute_checksum(file, offset - start.offset, start.checksum)
     return WalPosition(start.file_name, offset, checksum)
 
 
@@ -69,7 +72,14 @@ def verify_wal_position(directory: Path, position: WalPosition | None) -> bool:
     if position is None or not (path := directory / position.file_name).exists():
         return False
     with path.open("rb") as file:
-        return zlib.crc32(file.read(position.offset)) == position.checksum
+        return _compute_checksum(file, position.offset, 0) == position.checksum
+
+
+def _compute_checksum(file: BinaryIO, size_bytes: int, checksum: int) -> int:
+    """Continue the CRC-32 `checksum` over the next `size_bytes`, or until the end of `file`."""
+    while size_bytes > 0 and (content := file.read(min(size_bytes, _READ_SIZE_BYTES))):
+        checksum, size_bytes = zlib.crc32(content, checksum), size_bytes - len(content)
+    return checksum
 
 
 def iterate_requests_backward(wal_directory: Path) -> Iterator[bytes]:

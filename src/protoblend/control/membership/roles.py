@@ -36,6 +36,7 @@ from protoblend.control.membership.disk.level_4 import (
 )
 from protoblend.control.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
 from protoblend.control.membership.disk.reserve import DiskReserve
+from protoblend.control.membership.disk.wal_rotation import WAL_CHECK_INTERVAL_SECONDS, WalRotator
 from protoblend.control.membership.disk_recorder import DiskStateRecorder
 from protoblend.control.membership.etcd_monitor import (
     MemberMonitor,
@@ -325,6 +326,8 @@ class AggregatorRole(Role):
             self._ignores_leader,
         )
         self._monitor = MemberMonitor(members, log, checkpointer)
+        self._etcd, self._record_log = etcd, log
+        self._wal_rotator: WalRotator | None = None
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
         self._leadership = LeadershipMonitor(
             address.name,
@@ -358,6 +361,7 @@ class AggregatorRole(Role):
                 self._record_start, _START_RECORD_INTERVAL_SECONDS, self._is_start_unrecorded
             ),
             run_periodically(self._monitor.watch_member, 0),
+            run_periodically(self._rotate_wal, WAL_CHECK_INTERVAL_SECONDS),
             run_periodically(
                 self._leadership.check_members,
                 SAMPLE_INTERVAL_SECONDS,
@@ -430,6 +434,27 @@ class AggregatorRole(Role):
         if leader is None or self.get_disk_failure():
             return False
         return await self._comparator.ignores_leader(leader)
+
+    async def _rotate_wal(self) -> None:
+        recorder, rotator, state = self._recorder, self._wal_rotator, self._follower.current_state
+        start_time, disk = recorder.member_start_time, recorder.disk
+
+        def can_pad_log() -> bool:
+            # A new file needs space on every aggregator. Below feature level 5, `recover` reads it.
+            heartbeats = self._heartbeats.get_live_heartbeats().values()
+            return (
+                start_time == recorder.member_start_time
+                and self._record_log.is_active
+                and self.get_commit_failure() is None
+                and not any(heartbeat.disk and heartbeat.disk_failure for heartbeat in heartbeats)
+            )
+
+        if state is None or not can_pad_log():
+            return
+        if rotator is None or rotator.member_start_time != start_time:
+            rotator = self._wal_rotator = WalRotator(disk.wal_directory, self._etcd, start_time)
+        await rotator.check_files(state.settings, disk.get_wal_position())
+        await rotator.pad_log(can_pad_log)
 
     def _is_member_starting(self) -> bool:
         is_recent = time.monotonic() < self._recorder.member_start_time + _MEMBER_START_SECONDS

@@ -154,6 +154,14 @@ if defect_name := os.environ.get("FAULT_DEFECT"):
 
     node_defects.INSTALLERS[defect_name](lambda: trigger_fault("defect"))
 
+if os.environ.get("FAULT_WAL_AGE"):
+    from protoblend.control.membership.disk.wal_rotation import WalRotator
+
+    def _compute_newest_age(*arguments, compute_newest_age=WalRotator._compute_newest_age):
+        return compute_newest_age(*arguments) + (trigger_fault("wal_age_seconds") or 0)
+
+    WalRotator._compute_newest_age = _compute_newest_age
+
 if os.environ.get("FAULT_LARGE_ROUNDS"):
     import large_rounds
 

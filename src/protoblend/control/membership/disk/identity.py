@@ -189,14 +189,17 @@ class Disk:
         with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
             return (
                 position is not None
-                and verify_wal_position(self._wal_directory, position)
+                and verify_wal_position(self.wal_directory, position)
                 and has_witnessed_entries(self.member_directory, position)
             )
         return False
 
+    def get_wal_position(self) -> WalPosition | None:
+        return self._member_file.wal_position if self._member_file else None
+
     def _advance_wal_position(self) -> WalPosition:
-        directory, member = self._wal_directory, self._member_file
-        position = (member.wal_position if member else None) or find_wal_start(directory)
+        directory = self.wal_directory
+        position = self.get_wal_position() or find_wal_start(directory)
         return advance_wal_position(directory, position) if self.has_member_started else position
 
     def _has_valid_sentinels(self) -> bool:
@@ -206,7 +209,7 @@ class Disk:
         )
 
     def has_wal(self) -> bool:
-        return self._wal_directory.is_dir()
+        return self.wal_directory.is_dir()
 
     def save(self, record: DiskRecord) -> None:
         self._write_content(self.directory, record)
@@ -239,7 +242,7 @@ class Disk:
             shutil.rmtree(self.etcd_directory)
 
     @property
-    def _wal_directory(self) -> Path:
+    def wal_directory(self) -> Path:
         return self.member_directory / "wal"
 
     def _has_progress_file(self) -> bool:
