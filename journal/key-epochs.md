@@ -42,8 +42,8 @@ the start time, the announced cutoff, and whether the pass is the last.
 
 - The validity period grows with the age of the epoch. A client that limits that period needs `--use-clock`. curl, Node.js and Chromium
   accepted a period of 14 years. Apple documents a limit of 825 days, which was not tested.
-- A rotation no longer refuses the certificates of a rehearsal, or those that a command of 0.3.1 issues in another
-  directory after the upgrade. `--use-clock` does.
+- A rotation no longer refuses the certificates that a command of 0.3.1 issues in another directory after the upgrade, because
+  nothing records them. `--use-clock` does. A rehearsal's [are recorded](bugs/bug-rehearsal-certificates-outlive-rotation.md).
 - A rotation without a quorum cannot reserve its time, and takes it from the nodes' clocks. If it is interrupted, the next one
   follows it only if it runs in the same directory, or reaches a node that took its keys.
 

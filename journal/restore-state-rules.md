@@ -32,8 +32,8 @@ reason for `recover`, and which lacks it before 0.3.1.
 | **The stored id if one is readable, and otherwise the checkpoint's content** | Chosen |
 
 A checkpoint is the cluster's own if it knows the directory's admin token, as valid or as withdrawn. Below level 5 a replaced token
-leaves no hash, so the node's address also suffices, but only inside the bundle or while no token is recorded. What remains: a copy of
-a related cluster's disk that has lost its log passes for the named cluster's.
+leaves no hash, so the node's address also suffices, but only inside the bundle or while no token is recorded. A predecessor or
+successor knows that token too, but [its rounds differ](bugs/bug-related-disk-passes-for-own.md).
 
 ## Directories
 

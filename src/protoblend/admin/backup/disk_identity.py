@@ -10,6 +10,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from protoblend.admin.backup.lineage import is_relatives_round
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import ADMIN_VERIFIER_FILE, NodeBundle
 from protoblend.control.state.joins import is_token_withdrawn
@@ -52,6 +53,9 @@ def is_own_state(
     cluster: Cluster, bundle: NodeBundle, data_directory: Path, state: ClusterState
 ) -> bool:
     """Identify a disk without a readable `cluster_id` by the `state` of its checkpoint."""
+    # A related cluster has the same admin token and may have the same address.
+    if is_relatives_round(cluster, state.round):
+        return False
     verifiers = {compute_verifier(cluster.admin_token.encode())}
     with contextlib.suppress(OSError, ValueError):
         verifiers.add(bytes.fromhex((bundle.directory / ADMIN_VERIFIER_FILE).read_text()))

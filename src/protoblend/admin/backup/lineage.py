@@ -74,6 +74,16 @@ def list_predecessors(directory: Path) -> list[Link]:
     return _read_links(directory / _PREDECESSORS_FILE)
 
 
+def is_relatives_round(cluster: Cluster, round_number: int) -> bool:
+    """Return whether the links show that only a predecessor or a successor can have that round."""
+    directories = (Path(link.directory) for link in list_predecessors(cluster.directory))
+    links = (link for directory in directories for link in list_successors(directory))
+    cluster_id = cluster.config.cluster_id
+    return any(
+        round_number < link.first_round for link in links if link.cluster_id == cluster_id
+    ) or any(0 < link.first_round <= round_number for link in list_successors(cluster.directory))
+
+
 def record_successor(directory: Path, link: Link) -> None:
     links = [item for item in list_successors(directory) if item.cluster_id != link.cluster_id]
     write_file(directory / _SUCCESSORS_FILE, msgspec.json.encode([*links, link]))

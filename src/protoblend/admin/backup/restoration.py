@@ -27,8 +27,12 @@ from protoblend.admin.backup.withdrawn_tokens import TokenHolders, list_deleted_
 from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles
+from protoblend.admin.provisioning.certificates import load_certificates
+from protoblend.admin.provisioning.issued import record_start_times
 from protoblend.admin.provisioning.ports import is_listening
 from protoblend.config.cluster import DEFAULT_FILES, Cluster, ClusterConfig, load_cluster
+from protoblend.config.generations import get_start_time
+from protoblend.config.node import ConfigError
 from protoblend.control.state.commands import AuditRecord, CloseRound, RecordAudit
 from protoblend.control.state.initial_state import choose_first_round, reserve_first_round
 from protoblend.control.state.machine import ClusterState
@@ -149,8 +153,11 @@ def create_restored_cluster(
         was_source_running=later.named.source == "running",
     )
     notes += _publish_directory(staging_directory, link, later.replaced)
+    restored = load_cluster(link.directory)
+    if is_rehearsal:
+        notes += _record_rehearsal_keys(restored, old_cluster.directory)
     return Restoration(
-        load_cluster(link.directory),
+        restored,
         later,
         source.saved_at,
         first_lost_round,
@@ -192,6 +199,24 @@ def _publish_directory(
         with contextlib.suppress(OSError):
             lineage.record_successor(directory, own_link)
     return notes
+
+
+def _record_rehearsal_keys(rehearsal: Cluster, old_directory: Path) -> list[str]:
+    """Make the old cluster's next rotation refuse the rehearsal's certificates, or return a note.
+
+    That rotation would also refuse those of an earlier restore to which the sites may move.
+    """
+    try:
+        if all(link.is_rehearsal for link in lineage.list_successors(old_directory)):
+            directory = rehearsal.get_bundle_directory(rehearsal.nodes[0].name)
+            certificate = load_certificates(directory / DEFAULT_FILES.node_certificate)[0]
+            record_start_times(old_directory, [get_start_time(certificate)])
+    except (ConfigError, OSError) as error:
+        return [
+            f"Cannot record the new certificates in {old_directory} ({error}). Only `protoblend "
+            "secrets rotate nodes --use-clock` makes sites refuse them."
+        ]
+    return []
 
 
 def _require_stopped_nodes(old_cluster: Cluster) -> None:

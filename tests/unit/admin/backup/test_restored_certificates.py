@@ -20,9 +20,10 @@ from protoblend.admin.provisioning.replacements import (
     read_served_fingerprints,
 )
 from protoblend.config.cluster import load_cluster
-from protoblend.config.generations import get_cutoff_time
+from protoblend.config.generations import get_cutoff_time, get_start_time
 from protoblend.config.node import ConfigError, NodeFiles, load_node_bundle
 from protoblend.control.state.commands import RecordKeys
+from protoblend.protocol.admin import KeyEpoch
 from tests.cluster.test_refused_keys import set_node_options
 from tests.support.certificates import install_files
 from tests.support.cluster import create_own_certificate
@@ -353,3 +354,15 @@ def test_a_certificate_that_was_replaced_only_on_its_machine_does_not_return(pro
     served = (tmp_path / "new/node1/server.pem").read_bytes()
     with check_promise():
         assert served != certificate
+
+
+@pytest.mark.parametrize("has_move", [False, True])
+def test_a_rotation_refuses_a_rehearsals_certificates_unless_the_cluster_moves(
+    machine, prod, has_move
+):
+    backup = prod.create_backup()
+    restored = machine.restore_backup(backup, prod, "host" if has_move else "nodes")
+    machine.restore_backup(backup, prod, "nodes")
+    certificate = certificates.load_certificates(restored.directory / "node1/server.pem")[0]
+    authority = certificates.load_authority(prod.directory).prepare_cutoff(KeyEpoch())
+    assert (get_start_time(certificate) < authority.start_time) == (not has_move)

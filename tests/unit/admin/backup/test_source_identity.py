@@ -56,9 +56,11 @@ def test_another_clusters_disk_at_the_configured_path_is_not_read(
     assert restored.state.operators == prod.state.operators
 
 
-def test_a_predecessors_disk_does_not_pass_for_the_successors(machine, prod):
+@pytest.mark.parametrize("has_log", [False, True])
+def test_a_predecessors_disk_does_not_pass_for_the_successors(machine, prod, has_log):
     backup = prod.create_backup()
-    write_log(prod)
+    if has_log:
+        write_log(prod)
     prod.stop()
     successor = machine.restore_backup(backup, prod)
     successor.change_site("revoke", "a")
@@ -67,6 +69,30 @@ def test_a_predecessors_disk_does_not_pass_for_the_successors(machine, prod):
     shutil.copytree(prod.data_directory, successor.data_directory)
     with pytest.raises(AdminError, match="cannot find every revocation"):
         machine.restore_backup(backup, successor)
+
+
+def test_a_rehearsals_disk_without_its_log_does_not_pass_for_the_clusters(machine, prod):
+    rehearsal = machine.restore_backup(backup := prod.create_backup(), prod, "nodes")
+    token = rehearsal.issue_token("new")
+    rehearsal.stop()
+    prod.lose_disk()
+    shutil.copytree(rehearsal.data_directory, prod.data_directory)
+    restored = machine.restore_backup(backup, prod, trusts=True, ignored=[rehearsal])
+    assert token not in restored.list_tokens()
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="sibling_disk_passes_for_own")
+def test_a_later_restore_of_the_same_backup_does_not_pass_for_an_earlier_one(machine, prod):
+    backup = prod.create_backup()
+    first, second = (machine.restore_backup(backup, prod, "nodes") for _ in range(2))
+    token = second.issue_token("new")
+    for cluster in (prod, second):
+        cluster.stop()
+    first.lose_disk()
+    shutil.copytree(second.data_directory, first.data_directory)
+    restored = machine.restore_backup(backup, first, trusts=True, ignored=[second])
+    with check_promise():
+        assert token not in restored.list_tokens()
 
 
 def create_operator_directory(cluster):

@@ -36,3 +36,11 @@ async def test_each_new_cause_of_a_failed_heartbeat_is_logged_once(caplog):
         await detector.send_heartbeats()
         await asyncio.sleep(0)
     assert caplog.messages == [f"a heartbeat failed: {cause}" for cause in causes[1:]]
+
+
+@pytest.mark.parametrize(("offset_seconds", "expected_seconds"), [(0, 0), (-10, -9.1), (10, 9.1)])
+def test_a_delay_moves_no_clock_that_agrees(monkeypatch, offset_seconds, expected_seconds):
+    """The cluster's time, and so `closed_at`, would otherwise be early by the answer's delay."""
+    monkeypatch.setattr(heartbeats, "time", Mock(time=lambda: 1000.0, monotonic=lambda: 50.0))
+    node = heartbeats.RemoteNode(Mock(), 0.0, request_time=48.2, response_time=50.0)
+    assert node.extrapolate_time(999.1 + offset_seconds) == pytest.approx(1000 + expected_seconds)
