@@ -5,7 +5,6 @@ import os
 import shutil
 import subprocess
 import sys
-import threading
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
@@ -18,6 +17,7 @@ from protoblend.protocol.errors import ProblemError
 from protoblend.site.labels import create_periods
 from protoblend.site.state import maintenance
 from protoblend.site.state.remote_calls import submit_labels
+from protoblend.site.state.row_history import RowHistory
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN
@@ -213,29 +213,49 @@ async def test_rows_from_before_a_power_loss_take_labels(
         assert sample_counts["interrupted"] == 27
 
 
-async def test_rows_are_synced_every_30_seconds_while_they_arrive(monkeypatch):
-    """A power loss costs only the rows since. Each sync rewrites a page of flash."""
-    seconds, sync_times = 0.0, []
+async def run_row_writer(monkeypatch, directory, list_times):
+    """Add rows at `list_times(second)` for 100 s. Return the syncs' times and the written rows."""
+    seconds, sync_times, written_counts, history = 0, [], [], RowHistory(directory, 1)
+
+    def add_rows():
+        times = START_TIME + np.array(list_times(seconds), np.float64)
+        history.add_rows(np.ones((len(times), 1), np.float32), times)
 
     async def advance_clock(delay_seconds):
         nonlocal seconds
-        # The concurrent sync starts first.
-        await asyncio.to_thread(is_synced.wait)
-        is_synced.clear()
+        written_counts.append(len(RowHistory(directory, 1).read_times()))
         if (seconds := seconds + delay_seconds) > 100:
             raise asyncio.CancelledError
+        add_rows()
 
-    def record_sync():
-        sync_times.append(seconds)
-        is_synced.set()
+    def record_sync(path):
+        sync_times.extend([seconds] * path.is_file())
 
-    is_synced, store = threading.Event(), MagicMock()
-    store.row_history.sync_rows = record_sync
-    fake = SimpleNamespace(gather=asyncio.gather, to_thread=asyncio.to_thread, sleep=advance_clock)
+    fake = SimpleNamespace(to_thread=asyncio.to_thread, sleep=advance_clock)
     monkeypatch.setattr(maintenance, "asyncio", fake)
+    monkeypatch.setattr(maintenance, "time", SimpleNamespace(monotonic=lambda: seconds))
+    monkeypatch.setattr("protoblend.site.state.row_history.sync_path", record_sync)
+    add_rows()
     with pytest.raises(asyncio.CancelledError):
-        await maintenance._write_rows(MagicMock(), store)
+        await maintenance._write_rows(MagicMock(), SimpleNamespace(row_history=history))
+    return sync_times, written_counts
+
+
+async def test_rows_are_synced_every_30_seconds_while_they_arrive(monkeypatch, tmp_path):
+    """A power loss costs only the rows since. Each sync rewrites a page of flash."""
+    sync_times, _ = await run_row_writer(monkeypatch, tmp_path, lambda seconds: [seconds])
     assert sync_times == [0, 30, 60, 90]
+
+
+async def test_killed_site_keeps_the_rows_of_each_earlier_second(monkeypatch, tmp_path):
+    _, written_counts = await run_row_writer(monkeypatch, tmp_path, lambda seconds: [seconds])
+    assert written_counts == [*range(1, 102)]
+
+
+async def test_backlog_is_synced_within_a_second(monkeypatch, tmp_path):
+    times = {0: [0], 5: range(60, 3600, 60), 6: [3600]}
+    sync_times, _ = await run_row_writer(monkeypatch, tmp_path, lambda x: times.get(x, []))
+    assert sync_times == [0, 5, 35]
 
 
 async def test_power_loss_keeps_the_rows_before_the_last_sync(

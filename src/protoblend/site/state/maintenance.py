@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import logging
+import math
+import time
 from pathlib import Path
 
 from protoblend.site.errors import StateError
@@ -11,8 +13,10 @@ from protoblend.site.state.row_history import SCAN_INTERVAL_SECONDS
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
 
-# The minimum time between two syncs of recorded rows. Each rewrites a page of flash.
+# The time between two syncs of recorded rows. Each rewrites a page of flash.
 ROW_WRITE_INTERVAL_SECONDS = 30.0
+# The rows of a longer period, such as a backlog, do not wait for that interval.
+_MAX_UNSYNCED_SPAN_SECONDS = 30.0
 # The interval grows from the first to the second, because a bus may lose power after an hour.
 CHECKPOINT_INTERVALS_SECONDS = 1800.0, 86400.0
 _CHECKPOINT_INTERVAL_RATIO = 12
@@ -63,19 +67,25 @@ async def _write_checkpoints(state: SavedModel) -> None:
 
 
 async def _write_rows(state: SavedModel, store: SiteStore) -> None:
-    def sync_rows() -> None:
+    """A written row outlasts a crash of the process, and a synced one a power loss."""
+
+    def write_rows(should_sync: bool) -> None:
         # Since the last poll, another state's rows may have been copied into the directory.
         state.detect_replacement()
-        if store.row_history:
-            store.row_history.sync_rows()
+        if history := store.row_history:
+            (history.sync_rows if should_sync else history.write_rows)()
 
+    sync_time = -math.inf
     while True:
-        if store.row_history and store.row_history.has_unsynced_rows:
-            await asyncio.gather(
-                asyncio.to_thread(sync_rows), asyncio.sleep(ROW_WRITE_INTERVAL_SECONDS)
+        if (history := store.row_history) and history.has_unsynced_rows:
+            now, is_backlog = (
+                time.monotonic(),
+                history.unsynced_span_seconds > _MAX_UNSYNCED_SPAN_SECONDS,
             )
-        else:
-            await asyncio.sleep(min(_POLL_INTERVAL_SECONDS, ROW_WRITE_INTERVAL_SECONDS))
+            if should_sync := is_backlog or now >= sync_time + ROW_WRITE_INTERVAL_SECONDS:
+                sync_time = now
+            await asyncio.to_thread(write_rows, should_sync)
+        await asyncio.sleep(min(_POLL_INTERVAL_SECONDS, ROW_WRITE_INTERVAL_SECONDS))
 
 
 async def _poll_directory(state: SavedModel, store: SiteStore) -> None:

@@ -79,6 +79,8 @@ class RowHistory:
         self._last_interval: int | None = None
         # The rows that this instance has kept, and their number at the start of the last sync.
         self.added_count = self._synced_count = 0
+        # The lowest and the highest time of the rows that were kept since that start.
+        self._unsynced_times = math.inf, -math.inf
         self._live_rows = LiveRowTracker()
         # Each row, and its result of `LiveRowTracker.advance_time`.
         self._pending_rows: list[tuple[RecordedRow, float | None]] = []
@@ -94,6 +96,11 @@ class RowHistory:
     def has_unsynced_rows(self) -> bool:
         """A read or an expiry also writes the pending rows, but does not sync them."""
         return bool(self._pending_rows) or self._synced_count < self.added_count
+
+    @property
+    def unsynced_span_seconds(self) -> float:
+        """The length of the period whose rows a power loss could drop."""
+        return max(self._unsynced_times[1] - self._unsynced_times[0], 0.0)
 
     def add_rows(self, rows: NDArray[np.float32], times: NDArray[np.float64]) -> None:
         """Keep the first row of each interval. A row whose time is NaN is left out."""
@@ -115,6 +122,8 @@ class RowHistory:
                     continue
                 self._last_interval = self._get_interval(seconds)
                 self.added_count += 1
+                low, high = self._unsynced_times
+                self._unsynced_times = min(low, seconds), max(high, seconds)
                 row = RecordedRow(seconds, features.astype("<f4"))
                 start_time = self._live_rows.advance_time(
                     seconds, now, is_in_order=not is_unordered
@@ -151,7 +160,8 @@ class RowHistory:
 
     def sync_rows(self) -> None:
         """Make the rows outlast a power loss, so that they can be labelled and corrected."""
-        self._synced_count = self.added_count
+        with self._lock:
+            self._synced_count, self._unsynced_times = self.added_count, (math.inf, -math.inf)
         self.write_rows()
         with contextlib.suppress(OSError):
             sync_path(self._path)
