@@ -32,6 +32,7 @@ ACTIVITY_FILE = "activity"
 _SAMPLE_INTERVAL_SECONDS = 60.0
 _WINDOW_SAMPLE_COUNT = 60
 _WINDOW_SECONDS = _WINDOW_SAMPLE_COUNT * _SAMPLE_INTERVAL_SECONDS
+_BACKUP_INTERVAL_SECONDS = 60.0
 _NODE_TIMEOUT_SECONDS = 1.0
 _SAVE_TIMEOUT_SECONDS = 0.2
 
@@ -76,7 +77,7 @@ class Activity:
         self._store = store
         self._metrics = metrics
         self._samples = collections.deque([self._read_counters()], _WINDOW_SAMPLE_COUNT)
-        self._start_time = self._sample_time = time.monotonic()
+        self._start_time = self._sample_time = self._backup_time = time.monotonic()
         self._file = file
         saved, unix_time = file.read_content() or SavedActivity(), time.time()
         # From earlier processes, with expiry times on the monotonic clock.
@@ -110,6 +111,9 @@ class Activity:
         )
         await asyncio.wrap_future(self._file.start_write(saved))
         self._saved_totals = totals
+        if time.monotonic() >= self._backup_time + _BACKUP_INTERVAL_SECONDS:
+            self._backup_time = time.monotonic()
+            self._file.start_backup()
 
     async def sample_counters(self) -> None:
         """Take a sample if one is due."""

@@ -108,6 +108,21 @@ async def test_counts_expire_while_a_save_stalls(monkeypatch):
         task.cancel()
 
 
+async def test_a_power_failure_keeps_all_but_the_last_minute(tmp_path, monkeypatch):
+    seconds, flushed_descriptors = 0, []
+    clock = SimpleNamespace(time=lambda: seconds, monotonic=lambda: seconds)
+    monkeypatch.setattr(activity_module, "time", clock)
+    monkeypatch.setattr("os.fsync", flushed_descriptors.append)
+    activity, metrics = start_activity(tmp_path)
+    while (seconds := seconds + 2) <= 150:
+        metrics.uploads.labels("created").inc()
+        await activity.save_counts()
+    (tmp_path / ACTIVITY_FILE).write_bytes(b"")
+    # Each of two backups flushes its file and its directory.
+    assert len(flushed_descriptors) == 4
+    assert (await start_activity(tmp_path)[0].read_activity()).uploads == {"created": 60}
+
+
 UNSHOWN_COUNTS = pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
