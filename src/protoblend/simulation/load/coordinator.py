@@ -88,6 +88,12 @@ class Coordinator:
                     self._start_task(self._inject_fault(fault, injector))
                 await self._wait_for_sites(plan)
             finished_at = self.get_time()
+            if late_count := sum(state.late_receipt_count for state in self._shared.processes):
+                self._report_progress(
+                    f"Sites whose last upload missed round {plan.last_round}, and has no blend to "
+                    f"check: {late_count:,}. Rounds of {interval_seconds:g} s were too short for "
+                    "the driver or the cluster"
+                )
 
             self._report_progress(
                 "Looking up every receipt"

@@ -39,7 +39,10 @@ class ProcessProgress(ctypes.Structure):
     # The oldest round among the blends that its online sites hold, or 0 while one has none.
     blend_round: float
     receipt_count: int
+    # Without those that a site has fetched again.
     blend_count: int
+    # The receipts of a round after the last one, whose blends no site awaits.
+    late_receipt_count: int
 
     _fields_ = (
         ("is_ready", ctypes.c_bool),
@@ -47,6 +50,7 @@ class ProcessProgress(ctypes.Structure):
         ("blend_round", ctypes.c_double),
         ("receipt_count", ctypes.c_int64),
         ("blend_count", ctypes.c_int64),
+        ("late_receipt_count", ctypes.c_int64),
     )
 
 

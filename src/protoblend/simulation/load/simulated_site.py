@@ -46,7 +46,7 @@ class SimulatedSite:
         self._schedule = context.schedule
         self._recorder = context.recorder
         self._random = random.Random(f"{context.options.seed}:{site_id}")
-        self._first_round = 0
+        self._first_round = self._blend_round = 0
         self._prepared_uploads: deque[Upload] = deque()
 
     def prepare_uploads(self, is_scheduled: bool) -> None:
@@ -71,6 +71,8 @@ class SimulatedSite:
                 self._schedule.set_step(self.site_id, round_number + BLEND_STEP)
                 await self._receive_blend("blend", self.client.wait_for_blend(round_number))
                 await self.client.repeat_read()
+            else:
+                self._context.progress.late_receipt_count += 1
             round_number += 1
         self._schedule.set_step(self.site_id, FINISHED_STEP)
 
@@ -125,7 +127,8 @@ class SimulatedSite:
         if blend:
             self._schedule.set_blend_round(self.site_id, blend.round)
             self.workload.accept_blend(blend, blend.round == self._first_round)
-            self._context.progress.blend_count += 1
+            self._context.progress.blend_count += blend.round != self._blend_round
+            self._blend_round = blend.round
 
     @contextlib.contextmanager
     def _record_offline_period(self) -> Iterator[None]:
