@@ -12,6 +12,7 @@ from protoblend.control.etcd.empty_wal import create_empty_wal
 from protoblend.control.log.sqlite_log import SqliteLog
 from protoblend.control.membership.disk.identity import Disk
 from protoblend.control.membership.disk.reserve import DiskReserve
+from tests.support.promises import BrokenPromiseError, check_promise
 
 MIN_FREE_BYTES = 4 << 20
 
@@ -81,3 +82,16 @@ def test_a_starting_member_gets_the_reserve_in_small_parts(
         sizes_mib.append((tmp_path / "reserve").stat().st_size >> 20)
         inode_counts.append(len(os.listdir(tmp_path / "reserve-inodes")))
     assert (sizes_mib, inode_counts) == (expected_mib, [64, 63, 62])
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="refilled_disk_takes_the_reserve")
+def test_a_program_that_takes_each_freed_block_leaves_space_for_a_member(tmp_path, usage):
+    reserve = DiskReserve(tmp_path, 32 << 20)
+    reserve.allocate_space()
+    assert (tmp_path / "reserve").stat().st_size == 8 << 20
+    usage.free = 0
+    # The calls of one start, which takes 3 s.
+    for _ in range(600):
+        reserve.release_for_member()
+    with check_promise():
+        assert (tmp_path / "reserve").stat().st_size > 0
