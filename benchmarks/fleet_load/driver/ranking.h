@@ -43,9 +43,11 @@ class Ranking {
     bool has_failed_recently(int node) const {
         return get_time() < times[node].latest_failure + SUSPECT_SECONDS;
     }
+    double get_latest_failure_time() const {
+        return std::ranges::max(times, {}, &NodeTimes::latest_failure).latest_failure;
+    }
     double get_suspect_seconds() const {
-        double time = std::ranges::max(times, {}, &NodeTimes::latest_failure).latest_failure;
-        return std::max(0.0, time + SUSPECT_SECONDS - get_time());
+        return std::max(0.0, get_latest_failure_time() + SUSPECT_SECONDS - get_time());
     }
     double get_overload_seconds() const {
         return std::max(0.0, overload_time + OVERLOAD_SECONDS - get_time());

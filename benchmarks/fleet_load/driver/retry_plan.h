@@ -13,7 +13,8 @@ inline double draw_backoff_seconds(int retry_count, double cap_seconds) {
 
 inline double draw_overload_seconds(double elapsed_seconds, double min_limit = 2,
                                     double max_limit = REFUSED_CAP_SECONDS) {
-    if (elapsed_seconds < 60) max_limit = std::min(max_limit, std::max(2.0, (44 - elapsed_seconds) / 3));
+    if (elapsed_seconds < 60)
+        max_limit = std::min(max_limit, std::max(2.0, (44 - elapsed_seconds) / 3));
     return draw_uniform(0, std::max(min_limit, std::min(elapsed_seconds / 3, max_limit)));
 }
 

@@ -20,12 +20,15 @@ class Schedule {
     bool is_round_open() const { return round > held_round && get_time() < close_time; }
     double get_seconds_until_close() const { return std::max(0.0, close_time - get_time()); }
 
-    double draw_delivery_delay() const {
-        if (get_options().is_previous_release) return draw_uniform();
-        double seconds = std::min(2 * client.ranking.expected_blend_seconds, round_seconds / 8);
-        double elapsed = get_time() - (is_round_open() ? previous_close_time : close_time);
-        return std::max(0.0, seconds - std::max(0.0, elapsed)) +
-               draw_uniform(0, std::max(1.0, seconds));
+    // Returns the delay and the length of the window for the first request after a close.
+    std::pair<double, double> get_request_window() const {
+        if (get_options().is_previous_release) return {0, 1};
+        double now = get_time(), expected = client.ranking.expected_blend_seconds;
+        double time = std::min(now, is_round_open() ? previous_close_time : close_time);
+        double start_time = std::max(now, std::max(time, client.ranking.get_latest_failure_time()) +
+                                              std::min(2 * expected, round_seconds / 8));
+        return {start_time - now,
+                std::max(1.0, std::min((time + round_seconds - start_time) / 2, 16 * expected))};
     }
 
     Task fetch_round() {
@@ -94,14 +97,16 @@ class Schedule {
         const Ranking& ranking = client.ranking;
         while (double seconds = ranking.get_overload_seconds())
             co_await Wait(seconds + draw_uniform(0.5, 1));
+        auto first_window = get_request_window();
         if (!is_round_open())
-            co_await Wait(get_options().is_previous_release ? draw_uniform(0.5, 1)
-                                                            : 0.5 + draw_delivery_delay());
+            co_await Wait(first_window.first + draw_uniform(0.5, first_window.second));
         if (int node = ranking.rank_nodes()[0]; !is_round_open())
             co_await probe_round(node, INFINITY, nullptr);
         if (!is_round_open()) co_return false;
         double window = std::min(WINDOW_FRACTION * get_seconds_until_close(), MAX_WINDOW_SECONDS);
-        double start_time = get_time() + std::min(ranking.get_suspect_seconds(), window);
+        double start_time =
+            get_time() +
+            std::min(std::max(get_request_window().first, ranking.get_suspect_seconds()), window);
         std::vector<double> offsets(ranking.list_unconnected_owners().size());
         for (double& offset : offsets) offset = draw_uniform(0, window);
         std::ranges::sort(offsets);

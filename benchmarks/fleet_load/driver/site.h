@@ -126,14 +126,17 @@ class Site {
         co_await wait_for_blend(remaining + (is_previous_release
                                                  ? std::min(30.0, remaining / 4)
                                                  : std::min(120.0, schedule.round_seconds / 2)));
+        std::pair<double, double> window;
         while (true) {
-            co_await Wait(schedule.draw_delivery_delay());
+            window = schedule.get_request_window();
+            co_await Wait(window.first + draw_uniform(0, window.second));
             if (is_past_end(round + 1)) co_return false;
             co_await schedule.fetch_round();
             if (schedule.round > round) break;
             co_await wait_for_blend(schedule.get_seconds_until_close() + 1);
         }
-        double delay = draw_uniform(0, schedule.get_seconds_until_close() / 2);
+        double delay = draw_uniform(0, std::max(0.0, schedule.get_seconds_until_close() / 2 -
+                                                         window.second * !is_previous_release));
         co_await Wait(delay);
         if (!is_previous_release && delay > 1 && !is_past_end(round + 1))
             co_await schedule.fetch_round();

@@ -229,18 +229,21 @@ class RoundRunner:
             log_failure(error)
 
     async def _wait_for_upload_time(self, round_number: int, poll: asyncio.Task[None]) -> None:
-        """Return in the first half of a later round, even if `poll` is still running."""
+        """Return at a random time in a later round, even if `poll` is still running."""
         schedule = self._client.schedule
         # Beside the poll, a request needs another connection, and a late blend means busy nodes.
         delay_seconds = min(BLEND_TIMEOUT_SECONDS, schedule.round_seconds / 2)
         await asyncio.wait([poll], timeout=schedule.seconds_until_close + delay_seconds)
         while True:
-            await asyncio.sleep(schedule.draw_delivery_delay())
+            delay_seconds, window_seconds = schedule.get_request_window()
+            await asyncio.sleep(delay_seconds + random.uniform(0, window_seconds))
             current = await self._run_call(self._client.get_current_round, DEFAULT_TIMEOUT_SECONDS)
             if current.round != round_number or poll.done():
                 break
             await asyncio.wait([poll], timeout=current.seconds_until_close + _POLL_INTERVAL_SECONDS)
-        await asyncio.sleep(delay_seconds := random.uniform(0, current.seconds_until_close / 2))
+        # In a large fleet, the window has already spread the uploads, so one request is enough.
+        window_seconds = max(0, current.seconds_until_close / 2 - window_seconds)
+        await asyncio.sleep(delay_seconds := random.uniform(0, window_seconds))
         if delay_seconds > _MAX_SETTINGS_AGE_SECONDS:
             await self._fetch_settings(schedule.seconds_until_close / 2)
 

@@ -16,7 +16,7 @@ from protoblend.protocol.messages import CurrentRound
 from protoblend.protocol.site_settings import SiteConfiguration, SiteSettings
 from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site import rounds
-from protoblend.site.client import polling
+from protoblend.site.client import connections, polling, schedule
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features
 from tests.support.cluster import wait_until
@@ -161,6 +161,22 @@ async def test_starting_agent_needs_one_connection_and_repeats_no_request(cluste
     (node,) = (node for node in cluster.nodes if node.count_requests("PUT", "/uploads/"))
     paths = [path.rpartition("/")[2] for _, path in node.requests]
     assert paths[:4] == ["blend", "current", "space-definition", "1"]
+
+
+async def test_site_of_a_large_fleet_reads_the_open_round_once_for_each_upload(
+    cluster, create_site, monkeypatch
+):
+    monkeypatch.setattr(
+        rounds, "random", SimpleNamespace(uniform=lambda _, limit: min(limit, 1.01))
+    )
+    monkeypatch.setattr(connections.ConnectionOpener, "start_opening", lambda self: None)
+    monkeypatch.setattr(schedule.RoundSchedule, "get_request_window", lambda self: (0, 300))
+    create_site().start()
+    await wait_until(lambda: (1, 1) in cluster.uploads)
+    request_count = cluster.count_requests("GET", "/current")
+    cluster.close_round()
+    await wait_until(lambda: (2, 1) in cluster.uploads)
+    assert cluster.count_requests("GET", "/current") == request_count + 1
 
 
 async def test_late_blend_causes_no_request_beside_its_poll(cluster, create_site, monkeypatch):

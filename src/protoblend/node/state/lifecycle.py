@@ -26,7 +26,7 @@ _NEW_OUTAGE_SECONDS = 2.0
 _SHARED_OUTAGE_MARGIN_SECONDS = 5.0
 _LATE_NODE_MARGIN_SECONDS = 1.0
 # To compute and send one blend.
-_DELIVERY_CPU_SECONDS = 200e-6
+_DELIVERY_CPU_SECONDS = 250e-6
 # A round may be unable to finish without a repair.
 _MAX_DEFERRAL_SECONDS = 60.0
 _MAX_DEFERRAL_FRACTION = 0.4

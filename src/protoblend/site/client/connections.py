@@ -15,7 +15,6 @@ from protoblend.site.client.schedule import RoundSchedule
 # The connections are opened within this part of the time until the close.
 WINDOW_FRACTION = 0.4
 _MAX_WINDOW_SECONDS = 240.0
-_MIN_PROBE_DELAY_SECONDS = 0.5
 
 
 class ConnectionOpener:
@@ -39,14 +38,16 @@ class ConnectionOpener:
         while overload_seconds := ranking.get_overload_seconds():
             await asyncio.sleep(overload_seconds + random.uniform(0.5, 1))
         if not schedule.is_round_open:
-            await asyncio.sleep(_MIN_PROBE_DELAY_SECONDS + schedule.draw_delivery_delay())
+            delay_seconds, window_seconds = schedule.get_request_window()
+            await asyncio.sleep(delay_seconds + random.uniform(0.5, window_seconds))
         if not schedule.is_round_open:
             await schedule.probe_current_round(ranking.rank_nodes()[0])
         if not schedule.is_round_open:
             return
         window_seconds = min(WINDOW_FRACTION * schedule.seconds_until_close, _MAX_WINDOW_SECONDS)
-        # After a failure, other sites may still need their first connection.
-        start_time = time.monotonic() + min(ranking.get_suspect_seconds(), window_seconds)
+        # Other sites may still need their blend or, after a failure, their first connection.
+        delay_seconds = max(schedule.get_request_window()[0], ranking.get_suspect_seconds())
+        start_time = time.monotonic() + min(delay_seconds, window_seconds)
         offsets = [random.uniform(0, window_seconds) for _ in ranking.list_unconnected_owners()]
         tried_urls = set()
         for offset_seconds in sorted(offsets):

@@ -43,7 +43,7 @@ class NodeRanking:
         self._saved_urls: list[str] = []
         self._failed_at: dict[str, float] = {}
         # Of any node. Unlike `_failed_at`, it stays when the node answers again.
-        self._latest_failure_time = -math.inf
+        self.latest_failure_time = -math.inf
         self._overload_time = -math.inf
         self._answered_at: dict[str, float] = {}
 
@@ -69,7 +69,7 @@ class NodeRanking:
 
     def get_suspect_seconds(self) -> float:
         """Return the time until the latest failure of any node is `SUSPECT_SECONDS` old."""
-        return max(0, self._latest_failure_time + SUSPECT_SECONDS - time.monotonic())
+        return max(0, self.latest_failure_time + SUSPECT_SECONDS - time.monotonic())
 
     def get_reconnection_seconds(self) -> float:
         """Return an estimate of the time that the cluster needs for one handshake of each site."""
@@ -97,7 +97,7 @@ class NodeRanking:
                 self.owner_urls = [parse_node_url(entry) for entry in owners_header.split(",")]
 
     def record_failure(self, url: str) -> None:
-        self._failed_at[url] = self._latest_failure_time = time.monotonic()
+        self._failed_at[url] = self.latest_failure_time = time.monotonic()
         self.record_disconnection(url)
 
     def record_disconnection(self, url: str) -> None:

@@ -1,6 +1,5 @@
 """The open round and its close, as the nodes report them, on the site's monotonic clock."""
 
-import random
 import time
 
 from protoblend.protocol.messages import CurrentRound
@@ -11,7 +10,10 @@ from protoblend.site.client.state import SiteState
 
 # A restored cluster numbers its first round by Unix milliseconds.
 _MIN_RESTORE_ROUND_GAP = 1000
-_MIN_SPREAD_SECONDS = 1.0
+_MIN_WINDOW_SECONDS = 1.0
+# A fleet's uploads need this many times as long as its blends. So a site that waits no longer
+# misses no round after an operator has shortened the interval.
+_MIN_ROUND_FACTOR = 16
 
 
 class RoundSchedule:
@@ -74,14 +76,21 @@ class RoundSchedule:
             self._dispatcher.ranking.expected_blend_seconds = current.expected_blend_seconds
         return current
 
-    def draw_delivery_delay(self) -> float:
-        """Return a delay that keeps a request away from the latest close's blends."""
-        expected_seconds = self._dispatcher.ranking.expected_blend_seconds
-        delivery_seconds = min(2 * expected_seconds, self.round_seconds / 8)
-        close_time = self._close_time - self.round_seconds * self.is_round_open
-        elapsed_seconds = max(0, time.monotonic() - close_time)
-        remaining_seconds = max(0, delivery_seconds - elapsed_seconds)
-        return remaining_seconds + random.uniform(0, max(_MIN_SPREAD_SECONDS, delivery_seconds))
+    def get_request_window(self) -> tuple[float, float]:
+        """Return the delay and the length of the window for the first request after a close.
+
+        It starts when the other sites should have their blends, counted from the close or from a
+        later failure, and takes at most half of the rest of a round like the latest known one.
+        """
+        ranking, now = self._dispatcher.ranking, time.monotonic()
+        close_time = min(now, self._close_time - self.round_seconds * self.is_round_open)
+        delivery_seconds = min(2 * ranking.expected_blend_seconds, self.round_seconds / 8)
+        start_time = max(now, max(close_time, ranking.latest_failure_time) + delivery_seconds)
+        window_seconds = min(
+            (close_time + self.round_seconds - start_time) / 2,
+            _MIN_ROUND_FACTOR * ranking.expected_blend_seconds,
+        )
+        return start_time - now, max(_MIN_WINDOW_SECONDS, window_seconds)
 
     async def get_open_round(self) -> tuple[int, int]:
         """Return the open round and its algorithm version. Both are cached until its close."""

@@ -95,7 +95,7 @@ async def test_batches_are_paced_during_a_long_delivery_or_saturation(node, caus
         assert (node.batch_interval_seconds > 0) is is_active
 
 
-@pytest.mark.parametrize(("closed_site_count", "expected_seconds"), [(0, 5.0), (30_000, 0.5)])
+@pytest.mark.parametrize(("closed_site_count", "expected_seconds"), [(0, 6.25), (24_000, 0.5)])
 def test_node_that_has_delivered_no_round_estimates_the_blend_time_from_the_fleet(
     monkeypatch, closed_site_count, expected_seconds
 ):
