@@ -24,6 +24,7 @@ from protoblend.serving.metrics import Metrics
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
+SocketPair = tuple[socket.socket, socket.socket]
 
 _NAME = "storage process"
 _START_TIMEOUT_SECONDS = 5.0
@@ -33,8 +34,13 @@ class StorageClient:
     """A `DiskHandle`. A call raises `UnavailableError` if the process ends meanwhile."""
 
     def __init__(
-        self, bundle: NodeBundle, get_disk_id: Callable[[], str | None], metrics: Metrics
+        self,
+        bundle: NodeBundle,
+        handover: SocketPair,
+        get_disk_id: Callable[[], str | None],
+        metrics: Metrics,
     ) -> None:
+        """`handover` is a pair of datagram sockets, of which the process reads the second."""
         self.failure: str | None = None
         self._bundle = bundle
         self._get_disk_id = get_disk_id
@@ -43,7 +49,7 @@ class StorageClient:
         self._process: ChildProcess | None = None
         self._start_signal = Signal()
         # Accepted links wait in this pair while the process restarts.
-        self._handover, self._other_handover = socket.socketpair(type=socket.SOCK_DGRAM)
+        self._handover, self._other_handover = handover
         self._handover.setblocking(False)
         # For the `LocalUploadReader` of another child.
         self.handover_descriptor = self._handover.fileno()

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn
@@ -17,10 +18,7 @@ from protoblend.config.tls import NodeTls
 from protoblend.control.membership.disk.reserve import DiskReserve
 from protoblend.errors import get_first_error
 from protoblend.node.logs import configure_logging
-from protoblend.node.state.loops import start_node
 from protoblend.node.state.pid_file import PidFile
-from protoblend.node.state.servers import start_servers
-from protoblend.node.state.wiring import create_node
 from protoblend.replication.http_client import HttpClient
 from protoblend.runtime.files import create_directory, is_disk_full_error
 from protoblend.runtime.tasks import log_loop_error, run_periodically
@@ -31,7 +29,7 @@ from protoblend.serving.ipc.garbage import (
     GarbageCollector,
 )
 from protoblend.serving.ipc.process import configure_process
-from protoblend.serving.ipc.supervisor import ChildStartError
+from protoblend.serving.ipc.supervisor import ChildStartError, prestart_child
 from protoblend.storage.key_pairs import finish_installation
 from protoblend.storage.segments import SEGMENT_DIRECTORY
 
@@ -89,13 +87,20 @@ async def _serve_node(bundle: NodeBundle) -> None:
     tls = NodeTls(bundle)
     if bundle.config.commit_log != "etcd":
         DiskReserve(bundle.data_directory, bundle.config.min_free_disk_bytes).release_space()
+    # The compute process needs longest, so it imports and checks its kernel from now on.
+    handover = socket.socketpair(type=socket.SOCK_DGRAM)
+    descriptor = handover[0].fileno()
+    prestart_child("protoblend.node.compute.main", bundle, descriptor, [descriptor])
+    from protoblend.node.state.loops import start_node
+    from protoblend.node.state.servers import start_servers
+    from protoblend.node.state.wiring import create_node
 
     async def reload_certificates() -> None:
         # Not in a thread: a handshake fails if its context changes meanwhile.
         tls.reload_changed_files()
 
     async with HttpClient(tls.node_client, lambda: tls.generation) as http_client:
-        node = create_node(bundle, http_client, tls)
+        node = create_node(bundle, http_client, tls, handover)
         activity = await start_servers(node, tls)
         lifecycle = node.sites.lifecycle
         collector = GarbageCollector(lifecycle.should_defer_maintenance, lifecycle.is_close_near)

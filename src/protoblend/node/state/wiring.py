@@ -23,7 +23,7 @@ from protoblend.control.membership.upgrades import Upgrader
 from protoblend.delivery.poll_checks import PollChecker
 from protoblend.delivery.relay import DeliveryRelay
 from protoblend.ingest.batcher import UploadBatcher
-from protoblend.ingest.storage.client import StorageClient
+from protoblend.ingest.storage.client import SocketPair, StorageClient
 from protoblend.ingest.uploads import Ingest
 from protoblend.node.state.dispatcher import Dispatcher
 from protoblend.node.state.front_ends import FrontEndPool
@@ -100,7 +100,9 @@ class Node:
     readiness: Readiness
 
 
-def create_node(bundle: NodeBundle, http_client: HttpClient, tls: NodeTls) -> Node:
+def create_node(
+    bundle: NodeBundle, http_client: HttpClient, tls: NodeTls, handover: SocketPair
+) -> Node:
     # These two callbacks go to components that `readiness` and `rounds` are built from.
     def create_heartbeat() -> Heartbeat:
         heartbeat = readiness.create_heartbeat()
@@ -113,7 +115,7 @@ def create_node(bundle: NodeBundle, http_client: HttpClient, tls: NodeTls) -> No
 
     metrics = Metrics()
     replication = _create_replication(
-        bundle, metrics, http_client, create_heartbeat, is_first_aggregator
+        bundle, metrics, http_client, handover, create_heartbeat, is_first_aggregator
     )
     access = _create_access(bundle, replication)
     rounds = _create_rounds(bundle, metrics, replication)
@@ -134,6 +136,7 @@ def _create_replication(
     bundle: NodeBundle,
     metrics: Metrics,
     http_client: HttpClient,
+    handover: SocketPair,
     create_heartbeat: Callable[[], Heartbeat],
     is_first_aggregator: Callable[[], bool],
 ) -> Replication:
@@ -151,7 +154,7 @@ def _create_replication(
     heartbeats = FailureDetector(
         config.node, client, create_heartbeat, lambda: role.list_aggregators()
     )
-    storage = StorageClient(bundle, lambda: role.get_disk_id(), metrics)
+    storage = StorageClient(bundle, handover, lambda: role.get_disk_id(), metrics)
     replica = Replica(create_disk(bundle), storage, lambda: role.get_disk_id())
     replicator = Replicator(replica, client, heartbeats.list_live_nodes)
     etcd = EtcdClient(http_client, list_etcd_urls)

@@ -5,6 +5,7 @@ A child exits with its parent. A kind of child that can never start ends the nod
 
 import asyncio
 import contextlib
+import io
 import logging
 import os
 import signal
@@ -15,7 +16,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import NamedTuple, NoReturn, TypeVar
 
 import msgspec
 import uvloop
@@ -51,6 +52,8 @@ _killed_children: dict["ChildProcess", asyncio.Task[object] | None] = {}
 _MAX_KILLED_COUNT = 2
 # The names of the children of which one has answered.
 _started_names: set[str] = set()
+# By module.
+_prestarted_children: dict[str, "_SpawnedChild"] = {}
 
 
 class ChildStartError(ExpectedError):
@@ -71,6 +74,13 @@ class _Argument(_Parent):
     config: NodeConfig
     connection_descriptor: int
     options: msgspec.Raw
+
+
+class _SpawnedChild(NamedTuple):
+    process: "subprocess.Popen[bytes]"
+    connection: socket.socket
+    # See `launcher`.
+    cause_pipe: io.FileIO
 
 
 class ChildProcess:
@@ -166,6 +176,45 @@ async def _wait_for_killed_children() -> None:
         await asyncio.sleep(_MIN_RESTART_DELAY_SECONDS)
 
 
+def prestart_child(
+    module: str, bundle: NodeBundle, options: object, descriptors: Sequence[int]
+) -> None:
+    """Start the process of the first `start_child` of `module` now. Blocking."""
+    # That call tries again, and reports the error.
+    with contextlib.suppress(OSError):
+        spawn = _executor.submit(_spawn_child, module, bundle, options, descriptors)
+        _prestarted_children[module] = spawn.result()
+
+
+def _spawn_child(
+    module: str, bundle: NodeBundle, options: object, descriptors: Sequence[int]
+) -> _SpawnedChild:
+    with contextlib.ExitStack() as child_ends, contextlib.ExitStack() as own_ends:
+        own_end, other_end = socket.socketpair()
+        own_ends.enter_context(own_end)
+        child_ends.enter_context(other_end)
+        cause_reader, cause_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        child_ends.callback(os.close, cause_writer)
+        cause_pipe = own_ends.enter_context(io.FileIO(cause_reader))
+        argument = _Argument(
+            os.fspath(bundle.directory),
+            bundle.config,
+            other_end.fileno(),
+            msgspec.Raw(msgspec.json.encode(options)),
+            parent_pid=os.getpid(),
+            version=__version__,
+        )
+        arguments = module, str(cause_writer), msgspec.json.encode(argument).decode()
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", launcher.__name__, *arguments],
+            stdin=subprocess.DEVNULL,
+            pass_fds=(other_end.fileno(), cause_writer, *descriptors),
+            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        )
+        own_ends.pop_all()
+    return _SpawnedChild(process, own_end, cause_pipe)
+
+
 @contextlib.asynccontextmanager
 async def start_child(
     name: str,
@@ -179,38 +228,17 @@ async def start_child(
     The caller closes the yielded connection to the child, which inherits `descriptors`. To replace
     a child, end the block when the connection ends, and repeat it with `restart_child`.
     """
-    own_end, other_end = socket.socketpair()
-
-    def start_process(cause_descriptor: int) -> subprocess.Popen[bytes]:
-        directory, encoded = os.fspath(bundle.directory), msgspec.Raw(msgspec.json.encode(options))
-        argument = _Argument(
-            directory,
-            bundle.config,
-            other_end.fileno(),
-            encoded,
-            parent_pid=os.getpid(),
-            version=__version__,
-        )
-        arguments = module, str(cause_descriptor), msgspec.json.encode(argument).decode()
-        return subprocess.Popen(
-            [sys.executable, "-P", "-m", launcher.__name__, *arguments],
-            stdin=subprocess.DEVNULL,
-            pass_fds=(other_end.fileno(), cause_descriptor, *descriptors),
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-        )
+    if (spawned := _prestarted_children.pop(module, None)) is None:
+        spawn = _executor.submit(_spawn_child, module, bundle, options, descriptors)
+        spawned = await asyncio.wrap_future(spawn)
+    process, own_end, cause_pipe = spawned
 
     def kill_process() -> None:
         process.kill()
         # The child keeps its end open for as long as one of its threads waits for a disk.
         own_end.shutdown(socket.SHUT_RDWR)
 
-    with own_end, contextlib.ExitStack() as stack:
-        with other_end:
-            cause_reader, cause_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-            stack.callback(os.close, cause_reader)
-            stack.callback(os.close, cause_writer)
-            loop = asyncio.get_running_loop()
-            process = await loop.run_in_executor(_executor, start_process, cause_writer)
+    with own_end, cause_pipe:
         _children.append(child := ChildProcess(name, process.pid, kill_process))
         try:
             yield child, own_end.dup()
@@ -219,10 +247,8 @@ async def start_child(
             _children.remove(child)
             _killed_children[child] = asyncio.current_task()
             spawn_task(_reap_child(child, process))
-        if name not in _started_names:
-            with contextlib.suppress(BlockingIOError):
-                cause = os.read(cause_reader, launcher.MAX_CAUSE_SIZE_BYTES)
-                raise ChildStartError(f"the {name} cannot start: {cause.decode(errors='replace')}")
+        if name not in _started_names and (cause := cause_pipe.read(launcher.MAX_CAUSE_SIZE_BYTES)):
+            raise ChildStartError(f"the {name} cannot start: {cause.decode(errors='replace')}")
 
 
 async def _reap_child(child: ChildProcess, process: subprocess.Popen[bytes]) -> None:

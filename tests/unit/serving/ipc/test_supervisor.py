@@ -104,3 +104,15 @@ def test_a_child_of_another_release_stops_its_node():
     result = subprocess.run([sys.executable, "-c", PARENT, CHILD], capture_output=True, text=True)
     assert result.returncode == -signal.SIGTERM
     assert "it runs 9.0.0" in result.stderr
+
+
+async def test_only_the_first_start_takes_the_prestarted_process(monkeypatch):
+    processes = [Mock(pid=pid, poll=Mock(return_value=-9)) for pid in (1, 2)]
+    monkeypatch.setattr(supervisor, "subprocess", Mock(Popen=Mock(side_effect=processes)))
+    bundle = Mock(directory="", config=None)
+    supervisor.prestart_child("early", bundle, None, ())
+    for expected_pid in (1, 2):
+        async with supervisor.start_child("early", "early", bundle) as (child, connection):
+            connection.close()
+            assert child.pid == supervisor.subprocess.Popen.call_count == expected_pid
+    await wait_until(lambda: not supervisor.has_killed_child("early"))
