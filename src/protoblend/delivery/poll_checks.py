@@ -54,8 +54,9 @@ class PollChecker:
         follower.discard_listeners.append(self._discard_checks)
 
     def get_registry_version(self) -> int:
+        """The result rises with every command of an operator. A join withdraws no token."""
         state = self._follower.current_state
-        if (key := state and state.registry_version) != self._registry_key:
+        if (key := state and state.admin_request_ids[-1:]) != self._registry_key:
             self._registry_version, self._registry_key = self._registry_version + 1, key
         return self._registry_version
 

@@ -48,7 +48,7 @@ class Node:
             oldest_upload_round=1,
             closed_rounds={},
             open_round=self,
-            registry_version=0,
+            admin_request_ids=[],
             first_valid_round=0,
             first_restored_round=0,
         )
@@ -111,7 +111,7 @@ class Node:
 
     def revoke_site(self, site_id):
         self.revoked_site_ids.add(site_id)
-        self.state.registry_version += 1
+        self.state.admin_request_ids.append(f"revoke {site_id}")
         for listener in self.entry_listeners:
             listener(b"")
 
