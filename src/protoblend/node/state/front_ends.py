@@ -206,7 +206,7 @@ class FrontEndPool:
         )
         if accepting and not self._is_draining:
             process_count = min(len(accepting), self._cpu_count)
-            resize_backlog(self._listener, process_count, is_overloaded=self._is_overloaded())
+            resize_backlog(self._listener, process_count, is_overloaded=self.is_overloaded())
         for front_end in self._front_ends:
             is_accepting = front_end in accepting or not front_end.report
             front_end.send_status(msgspec.structs.replace(status, is_accepting=is_accepting))
@@ -247,7 +247,8 @@ class FrontEndPool:
         serving.sort(key=lambda front_end: front_end.connection_count // _ACCEPTING_STEP_COUNT)
         return serving[: max(self._cpu_count, _MIN_ACCEPTING_COUNT)]
 
-    def _is_overloaded(self) -> bool:
+    def is_overloaded(self) -> bool:
+        """Return whether a front end has recently shed a connection before its handshake."""
         min_time = time.monotonic() - _OVERLOAD_TIMEOUT_SECONDS
         return any(front_end.overload_time > min_time for front_end in self._front_ends)
 

@@ -77,11 +77,16 @@ class SiteLifecycle:
         return 0 < self._clock.get_seconds_until_close() < _NEAR_CLOSE_FRACTION * round_seconds
 
     def should_defer_maintenance(self) -> bool:
-        if not self.is_delivering():
+        """After a restart, the blends are ready long before the last site's handshake."""
+        if self.is_delivering():
+            start_time = self._idle_time
+        elif self._front_ends.is_overloaded() and self._get_unavailable_reason() is None:
+            start_time = self._delivery_start_time
+        else:
             return False
         round_seconds = self._follower.state.settings.round_interval_seconds
         limit_seconds = min(_MAX_DEFERRAL_SECONDS, _MAX_DEFERRAL_FRACTION * round_seconds)
-        return time.monotonic() < self._idle_time + limit_seconds
+        return time.monotonic() < start_time + limit_seconds
 
     def get_isolation_reason(self) -> str | None:
         """Return why sites should leave this node. A shared outage is no reason."""

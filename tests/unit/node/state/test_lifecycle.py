@@ -43,6 +43,9 @@ class Node:
     def is_saturated(self):
         return self.has_busy_front_ends
 
+    def is_overloaded(self):
+        return self.has_busy_front_ends
+
     def get_waiting_reason(self):
         return None
 
@@ -105,3 +108,18 @@ def test_node_that_has_delivered_no_round_estimates_the_blend_time_from_the_flee
     node.current_state = SimpleNamespace(round=2, closed_rounds=closed_rounds, sites=range(300_000))
     node._lifecycle._list_computing_urls()
     assert node.delivery_seconds == expected_seconds
+
+
+@pytest.mark.parametrize("is_overloaded", [False, True])
+async def test_handshakes_after_a_delivery_defer_maintenance_for_a_bounded_time(
+    node, is_overloaded
+):
+    await node.get_status(100)
+    node.state.newest_closed_round, node.has_busy_front_ends = 2, is_overloaded
+    await node.get_status(1)
+    assert node._lifecycle.should_defer_maintenance()
+    node.computed_round = 2
+    await node.get_status(50)
+    assert node._lifecycle.should_defer_maintenance() == is_overloaded
+    await node.get_status(10)
+    assert not node._lifecycle.should_defer_maintenance()
