@@ -2,6 +2,7 @@
 
     python -m benchmarks.overload --rates 30 500 30 --seconds 5 8 50 --link-mbit 12
     python -m benchmarks.overload --rates 30 500 30 --seconds 5 8 50 --disk-mb 2.2
+    python -m benchmarks.overload --rates 200 5000 200 --seconds 2 2 26 --one-core --sites 12000
 
 Each site has connections to two nodes, and hedges and retries its upload of 21 KB as the SDK does.
 A latency counts from the scheduled time. Every receipt is compared with its upload and with the
@@ -22,7 +23,12 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from benchmarks.node_usage import NodeUsage, add_cluster_arguments, open_cluster
+from benchmarks.node_usage import (
+    NodeUsage,
+    add_cluster_arguments,
+    list_node_processes,
+    open_cluster,
+)
 from benchmarks.overload.sites import run_sites
 from benchmarks.upload_driver import verify_manifests
 from protoblend.admin.client.api import AdminClient
@@ -51,6 +57,18 @@ def limit_links(local, mbit_per_second):
             ),
         ]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def share_one_core(local):
+    """Move all nodes to one core, so that few sites and little CPU time suffice for a burst."""
+    core, *other_cores = sorted(os.sched_getaffinity(0))
+    for process in multiprocessing.active_children():
+        os.sched_setaffinity(process.pid, other_cores)
+    for name in local.node_names:
+        for pid in list_node_processes(local.get_pid(name)):
+            for path in Path(f"/proc/{pid}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(path.name), [core])
 
 
 @contextlib.contextmanager
@@ -108,13 +126,16 @@ async def measure_burst(local, arguments):
         context, pipes = multiprocessing.get_context("spawn"), []
         for index in range(count):
             own_end, other_end = context.Pipe()
-            fleet = admin.cluster.urls, admin.cluster.ca_path, sites[index::count], round_number
+            fleet = admin.cluster.urls, sites[index::count], round_number
             context.Process(target=run_sites, args=(other_end, *load, *fleet), daemon=True).start()
             pipes.append(own_end)
         for pipe in pipes:
             await asyncio.to_thread(pipe.recv)
         if arguments.link_mbit:
             limit_links(local, arguments.link_mbit)
+        if arguments.one_core:
+            share_one_core(local)
+        print(f"{len(sites):,} sites are connected", flush=True)
         usage, start_time = NodeUsage(local), time.monotonic() + 1
         with steal_cpu_time(local, arguments.busy_processes):
             for pipe in pipes:
@@ -123,6 +144,8 @@ async def measure_burst(local, arguments):
             results = [await asyncio.to_thread(pipe.recv) for pipe in pipes]
         usage.take_sample()
         usage.print_usage()
+        if arguments.link_mbit:
+            subprocess.run(["tc", "-statistics", "qdisc", "show", "dev", "lo"], check=True)
         print_results(results, arguments)
         if arguments.link_mbit:
             subprocess.run(["tc", "qdisc", "delete", "dev", "lo", "root"], check=True)
@@ -144,6 +167,7 @@ def parse_arguments():
     add("--link-mbit", type=float, help="what each node can receive from the others in a second")
     add("--disk-mb", type=float, default=np.inf, help="what each disk can write in a second")
     add("--disk-read-mb", type=float, default=np.inf, help="what each disk can read in a second")
+    add("--one-core", action="store_true", help="for all nodes, once the sites are connected")
     add("--busy-processes", type=int, default=0, help="that share each node's cores")
     return parser.parse_args()
 
@@ -159,7 +183,7 @@ def main():
         os.environ["PYTHONPATH"] = os.fspath(Path(__file__).with_name("slow_disk"))
         os.environ["DISK_BYTES_PER_SECOND"] = str(arguments.disk_mb * 1e6)
         os.environ["DISK_READ_BYTES_PER_SECOND"] = str(arguments.disk_read_mb * 1e6)
-    with open_cluster(arguments) as local:
+    with open_cluster(arguments, {"front_end_count": 1} if arguments.one_core else None) as local:
         uvloop.run(measure_burst(local, arguments))
 
 

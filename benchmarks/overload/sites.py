@@ -3,8 +3,10 @@
 import asyncio
 import collections
 import gc
+import logging
 import random
 import resource
+import ssl
 import time
 from dataclasses import dataclass, field
 from types import SimpleNamespace
@@ -16,7 +18,6 @@ from benchmarks import upload_driver
 from protoblend.site.client import failover
 from protoblend.site.client.requests import UPLOAD_TIMEOUT_SECONDS
 from protoblend.site.client.routing import NodeRanking
-from protoblend.site.client.tls import create_ssl_context
 
 _CONNECT_TIMEOUT_SECONDS = 10
 
@@ -139,6 +140,9 @@ class Client:
 
     def _handle_failure(self, url, sequence, start_time, status, headers, body, is_sent=True):
         self._fleet.count_event("refusals" if b"overloaded" in body else "failures")
+        if b"overloaded" not in body:
+            detail = msgspec.json.decode(body)["detail"] if status else "no response"
+            self._fleet.results.failure_counts[detail] += 1
         if status is None:
             self._ranking.record_failure(url)
         if not self._is_waiting(sequence):
@@ -161,9 +165,11 @@ class Client:
 
 
 class Fleet:
-    def __init__(self, urls, ca_path, sites, round_number):
+    def __init__(self, urls, sites, round_number):
         self.round, self.results, self.tasks = round_number, Results(), set()
-        self.start_time, context = 0.0, create_ssl_context(ca_path)
+        self.start_time, context = 0.0, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        # A verification would cost the driver more than the handshake costs the node.
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         self._clients = [Client(self, upload_driver.Site(*site), urls, context) for site in sites]
         random.shuffle(self._clients)
         self.idle_clients = collections.deque(self._clients)
@@ -212,6 +218,7 @@ def run_sites(pipe, phases, has_first_upload, *fleet_arguments):
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     gc.disable()
+    logging.disable()
 
     async def run_fleet():
         fleet = Fleet(*fleet_arguments)

@@ -28,6 +28,7 @@ from protoblend.replication.replicator import Replicator
 from protoblend.replication.voters import Membership
 from protoblend.runtime.tasks import log_failure, spawn_task
 from protoblend.serving.calls import SiteCall
+from protoblend.serving.ipc.messages import QueueFull
 from protoblend.serving.ipc.payload_buffer import PayloadHandle, PayloadReader
 from protoblend.storage.uploads import PayloadReference, get_upload_segment
 
@@ -36,10 +37,9 @@ _MAX_BATCHES_IN_FLIGHT = 8
 _SPACING_SECONDS_PER_BATCH = 0.015
 _SPACING_SECONDS_PER_NODE = 0.003
 _LINEAR_NODE_COUNT = 7
-# From this many queued uploads on, pacing would limit the rate of clients that wait for receipts.
-_MAX_PACED_UPLOAD_COUNT = 48
-# A large fleet sends more than that in one interval without any burst, so its limit is higher.
-_SITES_PER_PACED_UPLOAD = 1600
+# A batch that has this many for each second of the node's batch interval does not wait for its
+# end, which would limit the rate of clients that wait for each receipt.
+_MAX_PACED_UPLOAD_RATE = 850
 _TIMER_RESOLUTION_SECONDS = 0.001
 # What the read-back of an unchanged upload takes of the `WriteWindow`.
 _REFERENCE_SIZE_BYTES = 8 << 10
@@ -75,7 +75,7 @@ def compute_spacing_seconds(other_node_count: int, in_flight_count: int) -> floa
 
 
 class UploadBatcher:
-    """Commits uploads in batches. Admission control in the front ends bounds its queue."""
+    """Commits uploads in batches. It answers those that would wait too long with `QueueFull`."""
 
     def __init__(
         self,
@@ -91,16 +91,22 @@ class UploadBatcher:
         self._replicator = replicator
         self._count_other_nodes = count_other_nodes
         self._queue: collections.deque[PendingUpload] = collections.deque()
+        self._queued_bytes = 0
+        # When the queue was last empty.
+        self._empty_time = -math.inf
         self._window = WriteWindow()
         self._in_flight_count = 0
         self._start_time = -math.inf
-        self._max_paced_count = _MAX_PACED_UPLOAD_COUNT
+        # The queue length at which the next batch starts before its timer.
+        self._start_count = 1
         self._timer: asyncio.Handle | None = None
 
     def add_upload(self, upload: PendingUpload) -> None:
+        if not self._queue:
+            self._empty_time = time.monotonic()
         self._queue.append(upload)
-        is_at_limit = len(self._queue) in (self._max_paced_count, _MAX_BATCH_UPLOAD_COUNT)
-        if self._timer is None or is_at_limit:
+        self._queued_bytes += upload.size_bytes
+        if self._timer is None or len(self._queue) == self._start_count:
             # Uploads that arrive in this iteration of the loop join the batch.
             self._schedule_batches(0)
 
@@ -125,29 +131,37 @@ class UploadBatcher:
                 self._schedule_batches(0)
         # Uploads of disconnected clients must not pile up behind a stalled commit.
         while self._queue and not self._queue[0].call.is_pending:
-            self._queue.popleft()
+            self._queued_bytes -= self._queue.popleft().size_bytes
+        queue_seconds = time.monotonic() - self._empty_time
+        while self._window.is_queue_too_long(self._queued_bytes, queue_seconds):
+            self._queued_bytes -= (upload := self._queue.pop()).size_bytes
+            upload.call.send_reply(QueueFull())
 
     def _get_next_start_time(self) -> float:
+        interval_seconds = self._follower.batch_interval_seconds
+        self._start_count = round(interval_seconds * _MAX_PACED_UPLOAD_RATE)
+        if len(self._queue) >= self._start_count:
+            interval_seconds, self._start_count = 0, _MAX_BATCH_UPLOAD_COUNT
         if len(self._queue) >= _MAX_BATCH_UPLOAD_COUNT:
             return self._start_time
         spacing_seconds = compute_spacing_seconds(self._count_other_nodes(), self._in_flight_count)
-        if len(self._queue) < self._max_paced_count:
-            spacing_seconds = max(spacing_seconds, self._follower.batch_interval_seconds)
-        return self._start_time + spacing_seconds
+        return self._start_time + max(spacing_seconds, interval_seconds)
 
     def _take_batch(self) -> list[PendingUpload]:
         """Take uploads of one round whose clients still wait, and that no copy has overtaken."""
         batch: list[PendingUpload] = []
-        state, free_bytes = self._follower.current_state, self._window.max_batch_size_bytes
+        free_bytes = self._window.choose_batch_size_bytes(self._queued_bytes)
+        state = self._follower.current_state
         while self._queue and len(batch) < _MAX_BATCH_UPLOAD_COUNT and free_bytes > 0:
             if batch and self._queue[0].round != batch[0].round:
                 break
             upload = self._queue.popleft()
+            self._queued_bytes -= (size_bytes := upload.size_bytes)
             if state is not None and _has_receipt(state, upload):
                 upload.call.run_step(upload.on_outcome, None)
             elif upload.call.is_pending:
                 batch.append(upload)
-                free_bytes -= upload.size_bytes
+                free_bytes -= size_bytes
         return batch
 
     async def _run_batch(self, batch: list[PendingUpload]) -> None:
@@ -167,8 +181,7 @@ class UploadBatcher:
     async def _commit_batch(
         self, batch: list[PendingUpload]
     ) -> list[tuple[PendingUpload, UploadOutcome]]:
-        round_number, site_count = batch[0].round, len(self._follower.state.sites)
-        self._max_paced_count = max(_MAX_PACED_UPLOAD_COUNT, site_count // _SITES_PER_PACED_UPLOAD)
+        round_number = batch[0].round
         # In the order of the command's outcomes.
         batch = sorted(batch, key=lambda upload: isinstance(upload.receipt, UnchangedReceipt))
         while round_number == self._follower.state.round:

@@ -14,6 +14,8 @@ _MAX_TARGET_SECONDS = 3.0
 _MAX_GROWTH_FACTOR = 4
 # So that a link or disk has further batches while one is being acknowledged.
 _BATCHES_PER_WINDOW = 4
+# The uploads that may wait for their write, in windows.
+_MAX_QUEUED_WINDOW_COUNT = 2
 
 
 class WriteWindow:
@@ -23,13 +25,23 @@ class WriteWindow:
         # The duration of the last write that a smaller window could not have shortened.
         self._base_seconds = 0.0
 
-    @property
-    def max_batch_size_bytes(self) -> int:
+    def choose_batch_size_bytes(self, queued_bytes: int) -> int:
+        """Each batch has a fixed cost, so only a queue that does not fit is divided."""
+        if self._used_bytes + queued_bytes <= self._size_bytes:
+            return queued_bytes
         return int(self._size_bytes / _BATCHES_PER_WINDOW)
 
     @property
     def has_room(self) -> bool:
-        return self._used_bytes + self.max_batch_size_bytes <= self._size_bytes
+        return self._used_bytes <= self._size_bytes * (1 - 1 / _BATCHES_PER_WINDOW)
+
+    def is_queue_too_long(self, queued_bytes: int, queue_seconds: float) -> bool:
+        """`queue_seconds` is the time since the queue was empty, in which a window can grow."""
+        return (
+            queue_seconds > _QUEUE_DELAY_SECONDS
+            and queued_bytes > _MAX_QUEUED_WINDOW_COUNT * self._size_bytes
+            and not self.has_room
+        )
 
     def start_write(self, size_bytes: int) -> int:
         """Return the backlog: the bytes of this write and of those ahead of it."""
@@ -44,10 +56,12 @@ class WriteWindow:
 
         A write that is not stored can only reduce the window.
         """
-        is_small = backlog_bytes <= MIN_WINDOW_SIZE_BYTES / _BATCHES_PER_WINDOW
-        if is_stored and (is_small or self._size_bytes == MIN_WINDOW_SIZE_BYTES):
-            self._base_seconds = seconds
         target_seconds = min(_QUEUE_DELAY_SECONDS + 2 * self._base_seconds, _MAX_TARGET_SECONDS)
+        is_small = backlog_bytes <= MIN_WINDOW_SIZE_BYTES / _BATCHES_PER_WINDOW
+        is_minimal = self._size_bytes == MIN_WINDOW_SIZE_BYTES
+        is_latency = is_small or (is_minimal and seconds > target_seconds)
+        if is_stored and (is_latency or seconds < self._base_seconds):
+            self._base_seconds = seconds
         size_bytes = (
             backlog_bytes * target_seconds / max(seconds, target_seconds / _MAX_GROWTH_FACTOR)
         )

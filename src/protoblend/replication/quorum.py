@@ -19,6 +19,9 @@ from protoblend.storage.uploads import PayloadReference
 _CONFIRMATION_TIMEOUT_SECONDS = 0.1
 # A node that falls further behind is skipped, and repairs itself later.
 _MAX_WRITES_IN_FLIGHT_PER_NODE = 32
+# So is a node whose write has outlasted its quorum by this long. The repair would otherwise fetch
+# uploads that are still queued on the link, which makes the link slower yet.
+_MAX_LAG_SECONDS = 1.0
 # Each write to a silent node opens a connection and holds it until the timeout.
 _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE = 4
 # Fewer references are cheaper to read on every disk than to send apart from the records.
@@ -31,6 +34,10 @@ _SELECTIVE_BACKOFF_SECONDS = 1.0
 
 # The references that no quorum has confirmed, each with the disks that have.
 Unconfirmed = dict[PayloadReference, set[str]]
+# Gets the monotonic time at which a write has reached its quorum, or has failed.
+_EndTime = asyncio.Future[float]
+# Those in flight to one node.
+_Writes = dict[_EndTime, asyncio.Task[Any] | None]
 
 
 class QuorumWriter:
@@ -44,7 +51,7 @@ class QuorumWriter:
         self._store_locally = store_locally
         self._send_request = send_request
         self._timeouts = WriteTimeouts()
-        self._write_counts: collections.Counter[str] = collections.Counter()
+        self._writes = collections.defaultdict[str, _Writes](dict)
         # The next `_selective_count` confirmations after `_selective_time` ask only these disks.
         self._fast_disk_ids: set[str] = set()
         self._selective_count, self._selective_time = 0, 0.0
@@ -89,8 +96,9 @@ class QuorumWriter:
         disk_ids: set[str] | None = None,
     ) -> Unconfirmed:
         """`disk_ids` gets the disks that have answered. A worker caches the records too."""
+        end_time = _EndTime()
         pending = {
-            spawn_task(self._send_records(voter.address, request, name in live_names))
+            spawn_task(self._send_records(voter.address, request, name in live_names, end_time))
             for name, voter in voters.items()
             if name != self._node_name
         }
@@ -121,6 +129,7 @@ class QuorumWriter:
                         for reference, denying_ids in denials.items()
                         if not membership.has_quorum(disk_ids - denying_ids)
                     }
+        end_time.set_result(time.monotonic())
         if not membership.has_quorum(disk_ids):
             is_full = any(failure.code is ErrorCode.DISK_FULL for failure in failures)
             causes = "; ".join(failure.detail for failure in failures) or "timeout"
@@ -131,16 +140,28 @@ class QuorumWriter:
         return unconfirmed
 
     async def _send_records(
-        self, address: NodeAddress, request: StoreRequest, is_live: bool
+        self, address: NodeAddress, request: StoreRequest, is_live: bool, end_time: _EndTime
     ) -> StoreResponse:
+        """A lagging node gets `request` once it has caught up, if the quorum still needs it."""
         limit = _MAX_WRITES_IN_FLIGHT_PER_NODE if is_live else _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE
-        if self._write_counts[address.name] >= limit:
+        writes, is_deferred = self._writes[address.name], False
+        while not end_time.done() and (late_write := _find_late_write(writes)):
+            is_deferred = True
+            await asyncio.wait([late_write, end_time], return_when=asyncio.FIRST_COMPLETED)
+        if len(writes) >= limit or (is_deferred and end_time.done()):
             raise UnavailableError(f"node {address.name} is behind on writes")
-        self._write_counts[address.name] += 1
+        writes[end_time] = asyncio.current_task()
         try:
             return await self._send_request(address, request)
         finally:
-            self._write_counts[address.name] -= 1
+            del writes[end_time]
+
+
+def _find_late_write(writes: _Writes) -> asyncio.Task[Any] | None:
+    late_time = time.monotonic() - _MAX_LAG_SECONDS
+    return next(
+        (task for end, task in writes.items() if end.done() and end.result() < late_time), None
+    )
 
 
 def _collect_responses(

@@ -17,8 +17,8 @@ SCALED_THRESHOLDS = {
     "delivery.blend_fetcher": {"_MAX_BLENDS_PER_CALL": 2},
     "delivery.blend_source": {"_BLENDS_PER_MESSAGE": 2, "_BLENDS_PER_STEP": 5},
     "delivery.long_poll": {"MAX_BATCH_SIZE": 2},
-    "ingest.admission": {"_MAX_COUNTED_SITE_COUNT": 4},
-    "ingest.batcher": {"_MAX_BATCH_UPLOAD_COUNT": 3, "_SITES_PER_PACED_UPLOAD": 1},
+    "ingest.admission": {"_MAX_SERVED_SITE_COUNT": 4},
+    "ingest.batcher": {"_MAX_BATCH_UPLOAD_COUNT": 3, "_MAX_PACED_UPLOAD_RATE": 10},
     "ingest.storage.reader": {"_BATCH_SIZE": 3},
     "node.frontend.blend_api": {"_MIN_DELIVERY_POLL_COUNT": 2},
     "node.frontend.main": {"_MIN_BATCHED_CONNECTION_COUNT": 8},
@@ -76,7 +76,7 @@ RARELY_CROSSED_NAMES = {
     "serving.calls.MAX_STEPS_PER_ITERATION",
     "serving.ipc.channel._MAX_FRAME_MESSAGE_COUNT",
     # An overload, and an expiry of manifests.
-    "ingest.admission._MAX_COUNTED_SITE_COUNT",
+    "ingest.admission._MAX_SERVED_SITE_COUNT",
     "control.archive.expected_records._ROWS_PER_STEP",
     # `test_large_rounds.py` forces these, which race with the replay of the log.
     "rounds.compute_client._MIN_PRELOADED_SITE_COUNT",

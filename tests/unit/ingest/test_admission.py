@@ -9,84 +9,43 @@ import time
 import pytest
 
 from protoblend.ingest.admission import MAX_UPLOAD_COUNT, UploadAdmission
-from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.errors import ProblemError
 from protoblend.site.client.failover import MIN_HEDGE_DELAY_SECONDS
 from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.scripted import Clock
 
 STEP_SECONDS = 0.001
 
 
-class Server:
-    """Commits up to `capacity` uploads a second, each at least `latency_seconds` after it came."""
-
-    def __init__(self, capacity, latency_seconds=0.01):
-        self.capacity, self.latency_seconds = capacity, latency_seconds
-        self.now = 0.0
-        self.admission = UploadAdmission(lambda: self.now)
-        self.queue = collections.deque()
-
-    def offer_uploads(self, rate, seconds):
-        """Return the number of refusals, and the latency of each commit."""
-        refusal_count, latencies = 0, []
-        for _ in range(round(seconds / STEP_SECONDS)):
-            self.now += STEP_SECONDS
-            for _ in range(round(rate * STEP_SECONDS)):
-                try:
-                    self.admission.admit_upload("site", 0.0, math.inf)
-                except ProblemError as error:
-                    refusal_count += error.code is ErrorCode.OVERLOADED
-                else:
-                    self.admission.start_upload()
-                    self.queue.append(self.now)
-            for _ in range(round(self.capacity * STEP_SECONDS)):
-                if self.queue and self.now - self.queue[0] >= self.latency_seconds:
-                    latencies.append(self.now - self.queue.popleft())
-                    self.admission.end_upload()
-                    self.admission.record_commit(f"site-{len(latencies)}", latencies[-1])
-        return refusal_count, latencies
-
-
-@pytest.mark.parametrize("rate", [2000, 5000])
-def test_overload_keeps_the_throughput_and_a_short_delay(rate):
-    """The delay is the documented 400 ms in the queue, and the 10 ms of a commit."""
-    server = Server(capacity=1000)
-    server.offer_uploads(rate, 3)
-    refusal_count, latencies = server.offer_uploads(rate, 10)
-    assert len(latencies) == 10_000
-    assert refusal_count == pytest.approx(10 * (rate - 1000), abs=10)
-    assert max(latencies) < 0.411
-    assert server.admission.is_flooded
-
-
-def test_replays_are_refused_during_overload_and_only_then():
-    server = Server(capacity=1000)
-    server.offer_uploads(2000, 3)
+def test_a_full_queue_refuses_uploads_and_replays_for_a_moment():
+    clock = Clock()
+    admission = UploadAdmission(clock.monotonic)
+    admission.admit_replay()
+    with pytest.raises(ProblemError, match="too many uploads"):
+        admission.refuse_queued_upload(math.inf)
+    with pytest.raises(ProblemError, match="too many uploads"):
+        admission.admit_upload("site", 0.0, math.inf)
+    clock.seconds += 0.1
+    admission.admit_upload("site", 0.0, math.inf)
     with pytest.raises(ProblemError, match="served first"):
-        server.admission.admit_replay()
-    server.offer_uploads(0, 1)
-    server.admission.admit_replay()
-    assert server.offer_uploads(1000, 1)[0] == 0
-
-
-def test_a_burst_is_queued():
-    server = Server(capacity=1000)
-    assert server.offer_uploads(10_000, 0.06)[0] == 0
-    assert len(server.offer_uploads(0, 1)[1]) > 500
+        admission.admit_replay()
+    clock.seconds += 1
+    admission.admit_replay()
 
 
 def test_a_stall_is_queued_up_to_the_memory_bound():
-    server = Server(capacity=0)
-    assert server.offer_uploads(1000, 1)[0] == 0
-    server.offer_uploads(1000, 1)
-    assert len(server.queue) == MAX_UPLOAD_COUNT
-
-
-def test_a_slow_link_is_no_overload():
-    assert Server(capacity=5000, latency_seconds=0.8).offer_uploads(1000, 60)[0] == 0
+    clock = Clock()
+    admission = UploadAdmission(clock.monotonic)
+    for _ in range(MAX_UPLOAD_COUNT):
+        clock.seconds += 0.005
+        admission.admit_upload("site", 0.0, math.inf)
+        admission.start_upload()
+    with pytest.raises(ProblemError, match="too many uploads"):
+        admission.admit_upload("site", 0.0, math.inf)
 
 
 class FrontEnd:
-    """Reads uploads from its sockets in order. Each takes 1 ms, and a refusal a quarter of that."""
+    """Reads uploads from its sockets in order. Each takes 1 ms, and a refusal a sixth of that."""
 
     def __init__(self, closes_at=math.inf):
         self.now, self.closes_at = 0.0, closes_at
@@ -105,14 +64,14 @@ class FrontEnd:
             try:
                 self.admission.admit_upload(site_id, self.delays[-1], self.closes_at)
             except ProblemError as error:
-                self.now += STEP_SECONDS / 4
+                self.now += STEP_SECONDS / 6
                 self.retry_seconds.append(error.retry_after_seconds)
                 delay_seconds = error.retry_after_seconds + generator.uniform(0, 0.2)
                 if is_retried:
                     heapq.heappush(queue, (self.now + delay_seconds, site_id))
             else:
                 self.now += STEP_SECONDS
-                self.admission.record_commit(site_id, 0.01)
+                self.admission.record_commit(site_id)
                 self.commits.append((self.now, site_id))
 
 
@@ -126,10 +85,17 @@ def test_retries_and_full_sockets_do_not_collapse_the_throughput():
     assert max(front_end.delays) < 0.6
 
 
+def test_retries_after_a_burst_leave_little_idle_time():
+    front_end = FrontEnd()
+    front_end.serve_uploads(5000, 1)
+    work_seconds = STEP_SECONDS * (len(front_end.commits) + len(front_end.retry_seconds) / 6)
+    assert work_seconds > 0.7 * front_end.now
+
+
 def test_uploads_are_committed_even_if_refusals_alone_would_saturate_the_front_end():
     front_end = FrontEnd()
     front_end.serve_uploads(10_000, 1, is_retried=False)
-    assert len(front_end.commits) > 450 * front_end.now
+    assert len(front_end.commits) > 550 * front_end.now
 
 
 def test_a_refused_site_can_retry_before_the_close():
@@ -158,7 +124,7 @@ def test_a_front_end_that_other_work_delays_refuses_no_upload():
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="receipts_fall_far_above_capacity: a refusal costs a quarter of an upload, so uploads "
+    reason="receipts_fall_far_above_capacity: a refusal costs a sixth of an upload, so uploads "
     "wait in their sockets until their sites send copies",
 )
 def test_three_times_the_capacity_causes_no_copies():

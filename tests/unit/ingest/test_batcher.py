@@ -17,7 +17,9 @@ from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.voters import Membership
 from protoblend.serving.calls import SiteCall
+from protoblend.serving.ipc.messages import QueueFull
 from protoblend.serving.ipc.payload_buffer import PayloadBuffer
+from tests.support.scripted import Clock
 
 
 class Script:
@@ -36,7 +38,7 @@ class Script:
 
     def add_upload(self, payload, site_id=None, round_number=1):
         def record_failure(call_id, failure):
-            self.results[payload] = failure.code
+            self.results[payload] = failure if failure == QueueFull() else failure.code
 
         call = SiteCall(SimpleNamespace(send_reply=record_failure), 0, site_id or payload.decode())
         self.state.sites[call.site_id] = SiteRecord(1)
@@ -191,12 +193,10 @@ async def test_a_payload_whose_slot_was_reused_gets_no_receipt(script):
     assert set(script.state.open_round.site_ids) == {"b"}
 
 
-@pytest.mark.parametrize(("site_count", "expected"), [(0, 48), (99, 100)])
-async def test_pacing_delays_only_a_small_batch(script, monkeypatch, site_count, expected):
-    monkeypatch.setattr(batcher, "_SITES_PER_PACED_UPLOAD", 1)
-    for index in range(site_count):
-        script.state.sites[f"idle-{index}"] = SiteRecord(1)
-    script.batch_interval_seconds = 3600
+@pytest.mark.parametrize(("interval_seconds", "expected"), [(0.1, 85), (0.3, 255)])
+async def test_pacing_delays_only_a_small_batch(script, monkeypatch, interval_seconds, expected):
+    monkeypatch.setattr(batcher, "time", Clock())
+    script.batch_interval_seconds = interval_seconds
     script.add_upload(b"first")
     await script.finish_write()
     await script.finish_append()
@@ -249,3 +249,25 @@ async def test_an_upload_that_another_node_commits_meanwhile_is_not_written(scri
     assert await script.finish_write() == [b"b"]
     await script.finish_append()
     assert script.results == {b"a": None, b"b": UploadOutcome.CREATED}
+
+
+async def test_the_newest_uploads_are_refused_once_a_long_queue_has_lasted(script, monkeypatch):
+    monkeypatch.setattr(batcher, "time", clock := Clock())
+    payloads = [bytes([index]) * (MIN_WINDOW_SIZE_BYTES // 8) for index in range(100)]
+    for index, payload in enumerate(payloads):
+        assert script.results == {}
+        clock.seconds += index == 99
+        script.add_upload(payload, f"site-{index}")
+        await run_ready_tasks()
+    assert script.results == dict.fromkeys(payloads[7 + 16 :], QueueFull())
+
+
+async def test_a_stall_of_the_log_refuses_no_upload(script, monkeypatch):
+    monkeypatch.setattr(batcher, "time", clock := Clock())
+    for index in range(200):
+        clock.seconds += 0.02
+        script.add_upload(bytes([index]) * (MIN_WINDOW_SIZE_BYTES // 8), f"site-{index}")
+        await run_ready_tasks()
+        if not script.writes.empty():
+            await script.finish_write()
+    assert script.results == {}

@@ -13,7 +13,7 @@ def saturate_window(window, bytes_per_second, latency_seconds, write_count=200):
     now, free_time, writes, results = 0.0, 0.0, collections.deque(), []
     while len(results) < write_count or writes:
         while window.has_room and len(results) < write_count:
-            size_bytes = window.max_batch_size_bytes
+            size_bytes = window.choose_batch_size_bytes(1 << 40)
             free_time = max(free_time, now) + size_bytes / bytes_per_second
             backlog_bytes = window.start_write(size_bytes)
             writes.append((now, free_time + latency_seconds, size_bytes, backlog_bytes))
@@ -45,7 +45,7 @@ def test_the_window_follows_a_lower_rate_or_a_higher_latency(bytes_per_second, l
 def test_a_failed_write_can_only_reduce_the_window():
     window = WriteWindow()
     window.record_duration(10 << 20, 0.001, is_stored=False)
-    assert window.max_batch_size_bytes == MIN_WINDOW_SIZE_BYTES / 4
+    assert window.choose_batch_size_bytes(1 << 40) == MIN_WINDOW_SIZE_BYTES / 4
     window.record_duration(10 << 20, 0.001, is_stored=True)
     window.record_duration(10 << 20, WRITE_TIMEOUT_SECONDS, is_stored=False)
-    assert window.max_batch_size_bytes < 1 << 20
+    assert window.choose_batch_size_bytes(1 << 40) < 1 << 20

@@ -5,7 +5,6 @@ The state process authenticates every request and decides its answer.
 
 import functools
 import itertools
-import time
 
 from protoblend.ingest import upload_content
 from protoblend.ingest.admission import UploadAdmission
@@ -128,14 +127,18 @@ class UploadApi:
         query: messages.PutUpload | messages.PutDigest,
         handle: PayloadHandle | None,
     ) -> None:
-        def handle_reply(reply: messages.ReceiptReply | messages.ContentRequest) -> None:
+        def handle_reply(
+            reply: messages.ReceiptReply | messages.ContentRequest | messages.QueueFull,
+        ) -> None:
+            if isinstance(reply, messages.QueueFull):
+                self._admission.refuse_queued_upload(self._state.status.closes_at)
             if isinstance(reply, messages.ContentRequest):
                 self._read_upload(request, key, reply)
                 return
             if reply.digest != request.connection.upload_digest:
                 request.connection.upload_digest, request.connection.body_digest = reply.digest, b""
             if reply.is_new:
-                self._admission.record_commit(key[0], time.monotonic() - start_time)
+                self._admission.record_commit(key[0])
             _send_receipt(request, key, reply)
 
         def end_upload(reply: messages.Reply | None) -> None:
@@ -143,7 +146,6 @@ class UploadApi:
             if handle is not None:
                 self.payloads.release_payload(handle)
 
-        start_time = time.monotonic()
         self._admission.start_upload()
         self._state.send_call(request, key[0], query, handle_reply, end_upload)
 

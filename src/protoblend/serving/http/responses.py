@@ -63,6 +63,11 @@ def encode_problem(failure: Failure) -> tuple[dict[str, str], bytes]:
         headers["WWW-Authenticate"] = "Bearer"
     if failure.highest_sequence is not None:
         headers[HIGHEST_SEQUENCE_HEADER] = str(failure.highest_sequence)
+    return headers, _encode_problem_body(code, failure.detail, failure.open_round)
+
+
+# An overloaded node sends one refusal thousands of times a second.
+@functools.lru_cache(maxsize=16)
+def _encode_problem_body(code: ErrorCode, detail: str, open_round: int | None) -> bytes:
     title = code.replace("_", " ").capitalize()
-    problem = Problem(title, code.status, code, failure.detail, failure.open_round)
-    return headers, msgspec.json.encode(problem)
+    return msgspec.json.encode(Problem(title, code.status, code, detail, open_round))

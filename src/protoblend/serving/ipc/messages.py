@@ -154,6 +154,10 @@ class ReceiptReply(_Message):
     is_new: bool
 
 
+class QueueFull(_Message):
+    """Answers an upload that would wait too long for its write."""
+
+
 class DefinitionReply(_Message):
     message: SpaceDefinition
 
@@ -162,7 +166,7 @@ class JoinReply(_Message):
     message: JoinResponse
 
 
-Reply = ContentRequest | ReceiptReply | DefinitionReply | JoinReply | Failure
+Reply = ContentRequest | ReceiptReply | QueueFull | DefinitionReply | JoinReply | Failure
 
 
 class Response(_Message):
