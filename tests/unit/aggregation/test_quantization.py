@@ -7,7 +7,7 @@ from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer.rule import PeerParameters
 from protoblend.aggregation.peer.search.distances import compare_rows, decode_distances
 from protoblend.aggregation.quantization import SiteRows, create_quantizer, quantize_peers
-from protoblend.aggregation.sites import ROW_COUNT
+from protoblend.aggregation.sites import ROW_BITS, ROW_COUNT
 
 
 def generate_extreme_rows(dimension):
@@ -39,3 +39,21 @@ def test_distances_are_those_of_the_rounded_rows(precision, dimension):
     np.testing.assert_allclose(decode_distances(keys), expected, rtol=1e-7, atol=1e-9)
     for half in (0, 2) if precision == "narrow" else ():
         assert np.square(levels[:, np.arange(dimension) & 2 == half]).sum(axis=1).max() < 2**15
+
+
+@pytest.mark.parametrize("dimension", [8, 70])
+def test_keys_do_not_depend_on_the_other_queries_of_a_block(dimension):
+    """150 sites with most rows are several blocks of queries, and several chunks of peers."""
+    rng, sites = np.random.default_rng(0), np.arange(150)
+    values = rng.normal(size=(len(sites), ROW_COUNT, dimension)).astype(np.float32)
+    weights = rng.random(values.shape[:2]) * (rng.random(values.shape[:2]) < 0.8)
+    addresses = values.ctypes.data + np.arange(weights.size).reshape(weights.shape) * 4 * dimension
+    rows = SiteRows(addresses * (weights > 0), weights, (weights > 0) @ ROW_BITS)
+    quantizer = create_quantizer(np.zeros((ROW_COUNT, dimension)), np.ones(dimension), "narrow")
+    panels = build_panels(quantize_peers(rows, quantizer), sites)
+    single_keys = [
+        compare_rows(panels, rows.select_sites(site), site, PeerParameters()).keys[0]
+        for site in sites[:, None]
+    ]
+    keys = compare_rows(panels, rows, sites, PeerParameters()).keys
+    np.testing.assert_array_equal(keys, single_keys)

@@ -32,6 +32,11 @@ logger = logging.getLogger(__name__)
 
 _Options = TypeVar("_Options")
 
+# By module. Huge pages make the kernel's random reads of uploads 4% faster, and glibc reads this
+# setting only when a process starts. See journal/kernel-speed.md.
+_DEFAULT_ENVIRONMENTS = {
+    "protoblend.node.compute.main": {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+}
 # The delay doubles with each child in a row that ends within `_MIN_STABLE_SECONDS`.
 _MIN_RESTART_DELAY_SECONDS, _MAX_RESTART_DELAY_SECONDS = 0.1, 2.0
 _MIN_STABLE_SECONDS = 3.0
@@ -209,7 +214,11 @@ def _spawn_child(
             [sys.executable, "-P", "-m", launcher.__name__, *arguments],
             stdin=subprocess.DEVNULL,
             pass_fds=(other_end.fileno(), cause_writer, *descriptors),
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+            env={
+                **_DEFAULT_ENVIRONMENTS.get(module, {}),
+                **os.environ,
+                "OPENBLAS_NUM_THREADS": "1",
+            },
         )
         own_ends.pop_all()
     return _SpawnedChild(process, own_end, cause_pipe)

@@ -4,6 +4,7 @@ A distance and the peer's site index are packed into one int64 key: the top 40 b
 distance, then the index. Keys are unique, and they order by distance with ties by site id.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -45,10 +46,13 @@ SITE_BIT_COUNT = 24
 SITE_MASK = (1 << SITE_BIT_COUNT) - 1
 # The key of a site itself, of padding and of a peer with no shared class. Its distance is infinite.
 NO_PEER_KEY = 0x7FF << 52
-# A chunk is BLOCK_PANEL_COUNT groups of peers. Its products with all queries stay in the L2 cache.
+# A chunk is BLOCK_PANEL_COUNT groups of peers. It is multiplied with a block of queries at a time,
+# which have about this many rows, so that the products stay in the L2 cache.
 _CHUNK_SIZE = BLOCK_PANEL_COUNT * LANE_COUNT
+_QUERY_BLOCK_ROW_COUNT = 1024
+_QUERY_BLOCK_STEP = math.lcm(BLOCK_ROW_COUNT, AMX_BLOCK_SIZE)
 _PREFETCH_PARTS_PER_PANEL = 8
-# One row of a query. `product_index` is the flat index of its first product in a chunk.
+# One row of a query. `product_index` is the flat index of its first product in `products`.
 _ROW_DTYPE = np.dtype(
     [("double_scale", "f8"), ("squared_norm", "f8"), ("reliability", "f8"), ("product_index", "i8")]
 )
@@ -63,7 +67,10 @@ class _Workspace(NamedTuple):
     query_masks: Integers
     # `[query, row]` of _ROW_DTYPE.
     query_rows: NDArray[np.void]
-    # `[row of any query, _CHUNK_SIZE]`
+    # The queries in a block, and `[block + 1, row]`: the block's first index into `queries`.
+    block_size: int
+    block_starts: Integers
+    # `[row of any query of the block, _CHUNK_SIZE]`
     products: Words
     # `[group of the chunk]`: a bit for each row that has a panel.
     group_masks: Integers
@@ -89,13 +96,17 @@ def compare_rows(
     """Query q is site `own_sites[q]` of `panels.rows`, and not its own peer, unless that is -1."""
     query_count = len(own_sites)
     keys = allocate_aligned((query_count, panels.group_sites.size), np.int64)
-    row_count = np.count_nonzero(queries.addresses) + AMX_BLOCK_SIZE
+    row_count = int(np.count_nonzero(queries.addresses))
+    step_count = _QUERY_BLOCK_ROW_COUNT * query_count // (_QUERY_BLOCK_STEP * max(row_count, 1))
+    block_size = _QUERY_BLOCK_STEP * max(step_count, 1)
     workspace = _Workspace(
         allocate_queries(query_count, panels.rows.quantizer),
         np.empty(query_count),
         np.zeros(query_count, np.int64),
         allocate_aligned((query_count, ROW_COUNT), _ROW_DTYPE),
-        allocate_aligned((int(row_count), _CHUNK_SIZE), np.int32),
+        block_size,
+        np.zeros((-(-query_count // block_size) + 1, ROW_COUNT), np.int64),
+        allocate_aligned((row_count + AMX_BLOCK_SIZE, _CHUNK_SIZE), np.int32),
         np.empty(BLOCK_PANEL_COUNT, np.int64),
         np.empty((BLOCK_PANEL_COUNT, ROW_COUNT, 2), np.int64),
         np.empty(BLOCK_PANEL_COUNT * ROW_COUNT, np.int64),
@@ -159,9 +170,12 @@ def _compute_keys(
     part_size //= _PREFETCH_PARTS_PER_PANEL
     for first_group in range(0, group_count, BLOCK_PANEL_COUNT):
         stop_group = min(first_group + BLOCK_PANEL_COUNT, group_count)
-        part_count = _multiply_chunk(panels, first_group, stop_group, work)
-        part_count *= _PREFETCH_PARTS_PER_PANEL
+        part_count = _describe_chunk(panels, first_group, stop_group, work)
+        part_count, block = part_count * _PREFETCH_PARTS_PER_PANEL, 0
         for query in range(len(sites)):
+            if query == block * work.block_size:
+                _multiply_chunk(panels, first_group, stop_group, block, work)
+                block += 1
             part = query
             while part < part_count:
                 panel, offset = divmod(part, _PREFETCH_PARTS_PER_PANEL)
@@ -191,53 +205,68 @@ def _compute_keys(
 
 @compile_subroutine
 def _describe_queries(reliabilities: Floats, work: _Workspace) -> None:
-    queries, product_index = work.queries, 0
+    queries, starts = work.queries, work.block_starts
     for query in range(len(reliabilities)):
         evidence = 0.0
         for label in range(ROW_COUNT):
             evidence += reliabilities[query, label]
         work.inverse_evidence[query] = 1.0 / evidence
-    for label in range(ROW_COUNT):
-        for row in range(queries.row_counts[label]):
-            query = queries.members[label, row]
-            work.query_masks[query] |= 1 << label
-            record = work.query_rows[query, label]
-            record["double_scale"] = 2.0 * queries.scales[label, row]
-            record["squared_norm"] = queries.squared_norms[label, row]
-            record["reliability"] = reliabilities[query, label]
-            record["product_index"] = product_index
-            product_index += _CHUNK_SIZE
+    for block in range(len(starts) - 1):
+        product_index, stop_query = 0, (block + 1) * work.block_size
+        for label in range(ROW_COUNT):
+            row, members = starts[block, label], queries.members[label]
+            while row < queries.row_counts[label] and members[row] < stop_query:
+                work.query_masks[members[row]] |= 1 << label
+                record = work.query_rows[members[row], label]
+                record["double_scale"] = 2.0 * queries.scales[label, row]
+                record["squared_norm"] = queries.squared_norms[label, row]
+                record["reliability"] = reliabilities[members[row], label]
+                record["product_index"] = product_index
+                row, product_index = row + 1, product_index + _CHUNK_SIZE
+            starts[block + 1, label] = row
 
 
 @compile_subroutine
-def _multiply_chunk(panels: Panels, first_group: int, stop_group: int, work: _Workspace) -> int:
+def _describe_chunk(panels: Panels, first_group: int, stop_group: int, work: _Workspace) -> int:
     """Fill the fields of `work` that describe a chunk. Return the number of `next_addresses`."""
-    queries, layout = work.queries, panels.rows.quantizer.layout
     next_stop_group = min(stop_group + BLOCK_PANEL_COUNT, len(panels.group_sites))
-    work.group_masks[:] = first_row = next_count = 0
+    work.group_masks[:] = next_count = 0
     for label in range(ROW_COUNT):
-        row_count, offsets = queries.row_counts[label], panels.offsets[label]
-        if row_count == 0:
+        if work.queries.row_counts[label] == 0:
             continue
-        first_panel, stop_panel = offsets[first_group], offsets[stop_group]
-        for panel in range(first_panel, stop_panel):
+        offsets = panels.offsets[label]
+        for panel in range(offsets[first_group], offsets[stop_group]):
             position = panels.groups[panel] - first_group
             work.group_masks[position] |= 1 << label
             work.panel_indices[position, label, 0] = panel * LANE_COUNT
-            work.panel_indices[position, label, 1] = (panel - first_panel) * LANE_COUNT
-        for panel in range(stop_panel, offsets[next_stop_group]):
+            work.panel_indices[position, label, 1] = (panel - offsets[first_group]) * LANE_COUNT
+        for panel in range(offsets[stop_group], offsets[next_stop_group]):
             work.next_addresses[next_count] = get_address(panels.values[panel])
             next_count += 1
-        # A product's last block overwrites the first rows of later labels, which follow.
-        block, products = panels.values[first_panel:stop_panel], work.products[first_row:]
-        first_row += row_count
-        if len(block) and layout == AMX_LAYOUT:
-            multiply_amx(queries.values[label, :row_count], block, products)
-        elif len(block):
-            for row in range(0, row_count, BLOCK_ROW_COUNT):
-                rows, biases = queries.values[label, row:], queries.biases[label, row:]
-                multiply_block(rows, biases, block, products[row:], layout)
     return next_count
+
+
+@compile_subroutine
+def _multiply_chunk(
+    panels: Panels, first_group: int, stop_group: int, block: int, work: _Workspace
+) -> None:
+    """Fill `work.products` for one `block` of queries."""
+    queries, layout, first_row = work.queries, panels.rows.quantizer.layout, 0
+    for label in range(ROW_COUNT):
+        start, stop = work.block_starts[block, label], work.block_starts[block + 1, label]
+        values = panels.values[
+            panels.offsets[label, first_group] : panels.offsets[label, stop_group]
+        ]
+        # A product's last rows overwrite the first ones of later labels, which follow.
+        products, first_row = work.products[first_row:], first_row + stop - start
+        if len(values) == 0 or start == stop:
+            continue
+        if layout == AMX_LAYOUT:
+            multiply_amx(queries.values[label, start:stop], values, products)
+            continue
+        for row in range(start, stop, BLOCK_ROW_COUNT):
+            rows, biases = queries.values[label, row:], queries.biases[label, row:]
+            multiply_block(rows, biases, values, products[row - start :], layout)
 
 
 @compile_inline
