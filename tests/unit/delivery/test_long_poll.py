@@ -224,6 +224,19 @@ async def test_a_revocation_during_the_computation_withholds_only_that_blend(nod
     assert node.replies == {"a": [ErrorCode.UNAUTHORIZED], "b": [1]}
 
 
+async def test_a_join_during_the_computation_causes_no_second_check(node):
+    node.state.registry_version = [], 1
+    node.close_round("a")
+    node.start_poll("a")
+    await run_iterations()
+    node.state.registry_version = [], 2
+    for listener in node.entry_listeners:
+        listener(b"")
+    node.finish_blends(1, "a")
+    await wait_until(lambda: node.replies, 20, 0.01)
+    assert (node.replies, node.checked_count) == ({"a": [1]}, 1)
+
+
 async def test_a_revoked_site_gets_no_204(node):
     node.start_poll("a", wait_seconds=0.2)
     await run_iterations()
