@@ -35,8 +35,10 @@ _BACKLOG = 65535
 # connection costs a tenth of a handshake. While the node sheds, that would waste much of its time,
 # so the backlog then has this length for each process. The kernel drops the other attempts.
 _SHORT_BACKLOG_LENGTH = 320
-# Between two steps, the process serves its open connections.
+# Between two steps, the process serves its open connections. If it cannot keep up with those,
+# handshakes get a tenth of its time.
 _STEP_SECONDS = 0.01
+_BUSY_DELAY_SECONDS = 9 * _STEP_SECONDS
 # A connection that has waited this long gives way to all newer ones.
 _DEFERRAL_DELAY_SECONDS = 0.2
 # Between two handshakes, which therefore get most of the time, however many connections arrive.
@@ -196,8 +198,10 @@ class Listener:
             self._queue.count_handshake(now := time.monotonic())
             if now > start_time + _STEP_SECONDS:
                 break
-        if self._queue or self._is_full:
-            self._schedule_step(0 if self._queue else _RETRY_SECONDS)
+        if self._queue:
+            self._schedule_step(_BUSY_DELAY_SECONDS if self._poller.has_backlog else 0)
+        elif self._is_full:
+            self._schedule_step(_RETRY_SECONDS)
         else:
             self._watch_socket(select.EPOLLIN)
 

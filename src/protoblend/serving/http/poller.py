@@ -22,6 +22,8 @@ class SocketPoller:
     def __init__(self) -> None:
         # If not zero, an event that follows an empty poll waits for the next multiple of this.
         self.interval_seconds = 0.0
+        # Whether the latest batch may have left sockets that are ready.
+        self.has_backlog = False
         self._epoll = select.epoll()
         self._handlers: dict[int, SocketHandler] = {}
         self._loop = asyncio.get_running_loop()
@@ -55,6 +57,7 @@ class SocketPoller:
 
     def _handle_events(self) -> bool:
         events = self._epoll.poll(0, _MAX_BATCH_SIZE)
+        self.has_backlog = len(events) == _MAX_BATCH_SIZE
         for descriptor, _ in events:
             if (handler := self._handlers.get(descriptor)) is not None:
                 try:
