@@ -38,9 +38,8 @@ logger = logging.getLogger(__name__)
 _COMPUTE_TIMEOUT_SECONDS = 30.0
 # The state process does other work after this many checks.
 MAX_BATCH_SIZE = 256
-# Of CPU time. Far more than the reads in between take, so that blends overtake queued watches.
-_MAX_SEND_SECONDS = 0.1
-_SENDS_PER_CLOCK_READ = 64
+# Requests are read in between. One that waits for 1 s is repeated on a new connection.
+_SENDS_PER_ITERATION = 64
 _MIN_LAZY_WAIT_SECONDS = 1.0
 # A computation that takes longer may wait for a disk, and not for a core.
 _MAX_DUE_SECONDS = 20.0
@@ -422,16 +421,12 @@ class LongPolls:
             self._ready.append((poll, reader, row))
 
     def _send_ready_blends(self) -> None:
-        if len(self._ready) > _SENDS_PER_CLOCK_READ:
+        if len(self._ready) > _SENDS_PER_ITERATION:
             self._loop.call_soon(self._send_ready_blends)
-        ready, deadline = self._ready, time.thread_time() + _MAX_SEND_SECONDS
-        while ready:
-            for _ in range(min(len(ready), _SENDS_PER_CLOCK_READ)):
-                poll, reader, row = ready.popleft()
-                if poll.is_pending:
-                    self._answer_poll(poll, reader.read_encoded_blend(row))
-            if time.thread_time() >= deadline:
-                break
+        for _ in range(min(len(self._ready), _SENDS_PER_ITERATION)):
+            poll, reader, row = self._ready.popleft()
+            if poll.is_pending:
+                self._answer_poll(poll, reader.read_encoded_blend(row))
         if self._counts.has_backlog and not self._counts.sent_count:
             self._send_counts()
 

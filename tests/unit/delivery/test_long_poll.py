@@ -357,8 +357,7 @@ async def test_a_handover_answers_each_poll_once(node):
 
 
 @with_boards
-async def test_a_fleet_is_answered_in_steps_and_without_the_state_process(node, monkeypatch):
-    monkeypatch.setattr(long_poll, "_MAX_SEND_SECONDS", 0)
+async def test_a_fleet_is_answered_in_steps_and_without_the_state_process(node):
     site_ids, counts = [f"site-{index}" for index in range(3000)], [0]
     for site_id in site_ids:
         node.start_poll(site_id)
