@@ -35,6 +35,8 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.config.node import load_node_bundle
 
 _ROUND_INTERVAL_SECONDS = 3600
+# For the blends of the round in which unchanged uploads are stored.
+_COMPUTE_SECONDS = 5
 _EVENTS = "attempts", "copies", "refusals", "failures", "handshakes"
 # The share of a burst's uploads over whose receipts its rate is averaged.
 _BURST_FRACTION = 0.9
@@ -131,6 +133,9 @@ async def measure_burst(local, arguments):
             pipes.append(own_end)
         for pipe in pipes:
             await asyncio.to_thread(pipe.recv)
+        if arguments.uploads != "new":
+            round_number = (await admin.close_round()).round
+            await asyncio.sleep(_COMPUTE_SECONDS)
         if arguments.link_mbit:
             limit_links(local, arguments.link_mbit)
         if arguments.one_core:
@@ -139,7 +144,7 @@ async def measure_burst(local, arguments):
         usage, start_time = NodeUsage(local), time.monotonic() + 1
         with steal_cpu_time(local, arguments.busy_processes):
             for pipe in pipes:
-                pipe.send(start_time)
+                pipe.send((round_number, start_time))
             usage.restart()
             results = [await asyncio.to_thread(pipe.recv) for pipe in pipes]
         usage.take_sample()

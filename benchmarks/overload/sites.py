@@ -113,6 +113,10 @@ class Client:
     def _send_upload(self, url, connection, sequence):
         def handle_response(status, body):
             timeout.cancel()
+            if b"base_upload_missing" in body and self._is_waiting(sequence):
+                self._site.base_key = None
+                self._send_upload(url, self._pools[url].take_connection(), sequence)
+                return
             if status not in (200, 201):
                 headers = connection.headers if status else {}
                 self._handle_failure(url, sequence, start_time, status or None, headers, body)
@@ -214,7 +218,7 @@ class Fleet:
 
 
 def run_sites(pipe, phases, has_first_upload, *fleet_arguments):
-    """Report readiness on `pipe`, receive the start time, and send the `Results`."""
+    """Report readiness on `pipe`, receive the round and the start time, and send the `Results`."""
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     gc.disable()
@@ -224,7 +228,8 @@ def run_sites(pipe, phases, has_first_upload, *fleet_arguments):
         fleet = Fleet(*fleet_arguments)
         await fleet.prepare_sites(has_first_upload)
         pipe.send(None)
-        await fleet.send_uploads(pipe.recv(), phases)
+        fleet.round, start_time = pipe.recv()
+        await fleet.send_uploads(start_time, phases)
         pipe.send(fleet.results)
 
     uvloop.new_event_loop().run_until_complete(run_fleet())

@@ -42,7 +42,7 @@ _LINEAR_NODE_COUNT = 7
 _MAX_PACED_UPLOAD_RATE = 850
 _TIMER_RESOLUTION_SECONDS = 0.001
 # What the read-back of an unchanged upload takes of the `WriteWindow`.
-_REFERENCE_SIZE_BYTES = 8 << 10
+_REFERENCE_SIZE_BYTES = 16 << 10
 
 
 class PendingUpload(msgspec.Struct):

@@ -137,6 +137,12 @@ class Ingest:
         def request_content() -> None:
             self.probe_upload(call, messages.ProbeUpload(query.round, query.sequence, query.base))
 
+        def request_whole_body() -> None:
+            """A delta's base is probably the payload that the disks have just failed to read."""
+            if query.base is not None:
+                raise _create_base_error(query.base)
+            request_content()
+
         state = self._follower.state
         latest = state.latest_uploads.get_upload(call.site_id)
         if (
@@ -149,7 +155,7 @@ class Ingest:
         ):
             content = messages.UploadContent(latest.digest, latest.space_key, None)
             upload = messages.PutUpload(query.round, query.sequence, content)
-            self._queue_unchanged(call, upload, latest, request_content)
+            self._queue_unchanged(call, upload, latest, request_whole_body)
         else:
             request_content()
 
@@ -204,6 +210,9 @@ class Ingest:
         def handle_outcome(outcome: UploadOutcome | None) -> None:
             if outcome is UploadOutcome.PAYLOAD_REQUIRED:
                 store_again()
+            elif outcome is None:
+                # The copy's commit has just read the payload back.
+                self._answer_upload(call, query, UploadOutcome.DUPLICATE)
             else:
                 self._answer_new_upload(call, query, start_time, outcome)
 
@@ -253,11 +262,7 @@ class Ingest:
 
         def send_base(payload: bytes | None) -> None:
             if payload is None:
-                raise ProblemError(
-                    ErrorCode.BASE_UPLOAD_MISSING,
-                    f"this node lacks the base upload, sequence {base_sequence} of round "
-                    f"{base_round}",
-                )
+                raise _create_base_error((base_round, base_sequence))
             call.send_reply(messages.ContentRequest(algorithm_version, payload))
 
         def read_base(key: PayloadKey | None) -> None:
@@ -384,6 +389,11 @@ class Ingest:
             open_round=open_round,
             highest_sequence=max(receipts, default=None),
         )
+
+
+def _create_base_error(base: tuple[int, int]) -> ProblemError:
+    detail = f"this node lacks the base upload, sequence {base[1]} of round {base[0]}"
+    return ProblemError(ErrorCode.BASE_UPLOAD_MISSING, detail)
 
 
 def _require_current_token(call: SiteCall, state: ClusterState) -> None:

@@ -22,7 +22,7 @@ class WriteWindow:
     def __init__(self) -> None:
         self._size_bytes: float = MIN_WINDOW_SIZE_BYTES
         self._used_bytes = 0
-        # The duration of the last write that a smaller window could not have shortened.
+        # The shortest write since the window was minimal, which no smaller window could shorten.
         self._base_seconds = 0.0
 
     def choose_batch_size_bytes(self, queued_bytes: int) -> int:
@@ -56,12 +56,10 @@ class WriteWindow:
 
         A write that is not stored can only reduce the window.
         """
-        target_seconds = min(_QUEUE_DELAY_SECONDS + 2 * self._base_seconds, _MAX_TARGET_SECONDS)
-        is_small = backlog_bytes <= MIN_WINDOW_SIZE_BYTES / _BATCHES_PER_WINDOW
         is_minimal = self._size_bytes == MIN_WINDOW_SIZE_BYTES
-        is_latency = is_small or (is_minimal and seconds > target_seconds)
-        if is_stored and (is_latency or seconds < self._base_seconds):
+        if is_stored and (is_minimal or seconds < self._base_seconds):
             self._base_seconds = seconds
+        target_seconds = min(_QUEUE_DELAY_SECONDS + 2 * self._base_seconds, _MAX_TARGET_SECONDS)
         size_bytes = (
             backlog_bytes * target_seconds / max(seconds, target_seconds / _MAX_GROWTH_FACTOR)
         )

@@ -32,7 +32,7 @@ _SELECTIVE_TIMEOUT_SECONDS = 0.25
 # After that quorum was late or lacked a payload, every node is asked for this long.
 _SELECTIVE_BACKOFF_SECONDS = 1.0
 
-# The references that no quorum has confirmed, each with the disks that have.
+# The references that no quorum has confirmed, each with the disks that have or may have.
 Unconfirmed = dict[PayloadReference, set[str]]
 # Gets the monotonic time at which a write has reached its quorum, or has failed.
 _EndTime = asyncio.Future[float]
@@ -106,6 +106,8 @@ class QuorumWriter:
             pending.add(spawn_task(self._store_locally(request)))
         disk_ids = set() if disk_ids is None else disk_ids
         failures: list[ProblemError] = []
+        # These have not read the payloads, so their denials show no loss.
+        unverified_ids: set[str] = set()
         denials: dict[PayloadReference, set[str]] = collections.defaultdict(set)
         unconfirmed: dict[PayloadReference, set[str]] = {}
         with contextlib.suppress(TimeoutError):
@@ -121,11 +123,13 @@ class QuorumWriter:
                         break
                     for response in _collect_responses(done, failures):
                         disk_ids.add(response.disk_id or "")
+                        if not response.is_verified:
+                            unverified_ids.add(response.disk_id or "")
                         absent = response.absent_references
                         for reference in absent if response.is_verified else request.references:
                             denials[reference].add(response.disk_id or "")
                     unconfirmed = {
-                        reference: disk_ids - denying_ids
+                        reference: (disk_ids - denying_ids) | unverified_ids
                         for reference, denying_ids in denials.items()
                         if not membership.has_quorum(disk_ids - denying_ids)
                     }

@@ -91,6 +91,11 @@ class UploadStore:
         self._confirmation_slots = asyncio.Semaphore(_CONFIRMATION_THREAD_COUNT)
         self._next_confirmation_time = 0.0
 
+    @property
+    def is_confirming(self) -> bool:
+        """False after a timeout, while `find_absent` reads nothing."""
+        return time.monotonic() >= self._next_confirmation_time
+
     def cache_payloads(self, records: Records) -> None:
         """Nodes read an upload soon after its commit, and must not wait for a disk then."""
         self._start_generation_if_due()
@@ -120,7 +125,7 @@ class UploadStore:
         self, references: list[PayloadReference], open_round: int
     ) -> list[PayloadReference]:
         """Return the references whose payloads the device does not return intact and in time."""
-        if time.monotonic() < self._next_confirmation_time:
+        if not self.is_confirming:
             return references
         prefixes: dict[int, set[int]] = collections.defaultdict(set)
         for payload_round, prefix in references:

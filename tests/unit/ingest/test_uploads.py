@@ -76,6 +76,12 @@ async def test_an_unchanged_delta_is_not_expanded(cluster):
     assert await cluster.ingest.put_delta("s", (1, 1), CONTENT.digest) == CREATED
 
 
+async def test_an_unconfirmed_delta_is_refused_without_a_read_of_its_base(cluster):
+    damage_payload(cluster, "bc")
+    failure = await cluster.ingest.put_delta("s", (1, 1), CONTENT.digest)
+    assert failure.code is ErrorCode.BASE_UPLOAD_MISSING
+
+
 async def test_deltas_on_a_stalled_disk_leave_the_default_executor_free(cluster):
     is_released = threading.Event()
     cluster.nodes["a"].store.read = lambda *arguments: is_released.wait() and {}

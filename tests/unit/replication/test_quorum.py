@@ -41,3 +41,18 @@ async def test_a_lagging_node_gets_only_writes_that_need_it(monkeypatch, is_need
     has_caught_up.set()
     await write
     assert numbers == expected
+
+
+@pytest.mark.parametrize(("is_verified", "is_lost"), [(True, True), (False, False)])
+async def test_a_disk_that_reads_nothing_shows_no_loss(is_verified, is_lost):
+    async def store_records(name, request):
+        return StoreResponse(name, request.references, is_verified)
+
+    writer = quorum.QuorumWriter(
+        "a",
+        lambda request: store_records("a", request),
+        lambda address, request: store_records(address.name, request),
+    )
+    request = StoreRequest(SegmentKey("uploads", 2), {}, [(1, 7)])
+    holder_ids = (await writer.write(request, MEMBERSHIP, ["b", "c"]))[1, 7]
+    assert (not holder_ids) is is_lost

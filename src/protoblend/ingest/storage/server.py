@@ -86,7 +86,8 @@ class StorageServer:
         disk_id = await self._get_disk_id()
         absent = await self._disk.store_records(request)
         is_counted = disk_id is not None and disk_id == await self._get_disk_id()
-        return StoreResponse(disk_id if is_counted else None, absent, is_verified=True)
+        is_verified = self._disk.uploads.is_confirming
+        return StoreResponse(disk_id if is_counted else None, absent, is_verified)
 
     async def _get_disk_id(self) -> str | None:
         """A disk without an identifier may have been approved since the last ping."""
