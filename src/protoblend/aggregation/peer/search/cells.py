@@ -98,7 +98,7 @@ class CentroidSearch:
         self._panels = build_panels(rows, np.arange(self.count))
         # The centroid of each column of keys, or -1 for padding.
         self.columns = self._panels.group_sites.ravel()
-        self._signatures = signatures
+        self._signatures, self._peer_rows = signatures, statistics.peer_rows
         self._parameters = parameters
         self._thread_count = thread_count
 
@@ -109,7 +109,8 @@ class CentroidSearch:
 
         def compare_block(start: int, stop: int) -> Result:
             block = sites[start:stop]
-            return function(block, self._compare_rows(self._signatures.select_queries(block)).keys)
+            queries = self._signatures.select_queries(block)
+            return function(block, self._compare_rows(queries, block).keys)
 
         return map_ranges(compare_block, len(sites), _BLOCK_SIZE, self._thread_count)
 
@@ -119,14 +120,19 @@ class CentroidSearch:
 
         def compare_block(start: int, stop: int) -> None:
             rows = queries.select_sites(np.arange(start, stop))
-            nearest[start:stop] = self._compare_rows(rows).nearest_keys[:, 0]
+            nearest[start:stop] = self._compare_rows(rows, np.full(stop - start, -1)).nearest_keys[
+                :, 0
+            ]
 
         map_ranges(compare_block, len(nearest), _BLOCK_SIZE, thread_count)
         return nearest
 
-    def _compare_rows(self, queries: SiteRows) -> Comparison:
-        own_sites = np.full(len(queries.masks), -1)
-        return compare_rows(self._panels, queries, own_sites, self._parameters)
+    def find_reference_keys(self, sites: Integers) -> Integers:
+        """Like `find_nearest`, for some reference `sites`."""
+        return np.concatenate(self.map_blocks(sites, lambda _, keys: keys.min(axis=1)))
+
+    def _compare_rows(self, queries: SiteRows, own_sites: Integers) -> Comparison:
+        return compare_rows(self._panels, queries, own_sites, self._parameters, self._peer_rows)
 
 
 class Cells:
@@ -152,7 +158,7 @@ class Cells:
         sample = sample_irregularly(peers, count * _TRAINING_SITES_PER_CENTROID)
         search = create_search(signatures.rows.select_sites(sample_irregularly(peers, count)))
         for _ in range(_ITERATION_COUNT):
-            keys = search.find_nearest(signatures.select_queries(sample), thread_count)
+            keys = search.find_reference_keys(sample)
             distances = decode_distances(keys)
             min_radius = _compute_min_remote_radius(distances, statistics)
             # The median of remote sites is near every site, and would take over the other cells.
@@ -226,14 +232,17 @@ class Cells:
         if self._remote_search:
             keys = self._remote_search.find_nearest(queries.select_sites(remote), thread_count)
             cells[remote] += keys & SITE_MASK
-        if self._link_lists:
+        if self._remote_search and self._link_lists:
             # Links apply to every site that a remote list could hold.
             radii = _compute_remote_radii(units, self._min_remote_radius) / _REMOTE_OVERLAP
             remote = np.flatnonzero(distances > radii)
             links = reference_indices[remote]
             others = remote[links < 0]
             rows, noise = queries.select_sites(others), relative_noise[others]
-            links[links < 0] = self._find_links(rows, links[links < 0], noise, thread_count)[:, 0]
+            directions = self._remote_search.find_nearest(rows, thread_count) & SITE_MASK
+            own_sites = np.full(len(others), -1)
+            found = self._find_links(rows, directions, own_sites, noise, thread_count)
+            links[links < 0] = found[:, 0]
             linked_cells = np.append(self._linked_cells, -1)[links]
             cells[remote] = np.where(linked_cells < 0, cells[remote], linked_cells)
         return cells
@@ -257,13 +266,14 @@ class Cells:
             signatures.select_queries(peers),
             self._parameters.candidate_count,
         )
-        links = self._find_links(queries, peers, relative_noise[peers], thread_count)
+        peer_cells = self._remote_search.find_reference_keys(peers) & SITE_MASK
+        links = self._find_links(queries, peer_cells, peers, relative_noise[peers], thread_count)
         roots = np.arange(len(self._linked_cells))
         _find_components(peers, links, roots)
         sizes = np.bincount(roots)[roots]
         sites = np.flatnonzero((sizes > 1) & (sizes <= candidate_count * _CELL_SHARE))
         cells = np.full(len(roots), -1)
-        cells[peers] = self._remote_search.find_nearest(queries, thread_count) & SITE_MASK
+        cells[peers] = peer_cells
         first_cell = 2 * self._search.count
         groups = _group_sites(cells[roots[sites]], sites, self._remote_search.count)
         for cell, members in enumerate(groups, first_cell):
@@ -277,11 +287,18 @@ class Cells:
             self._linked_cells[members] = cell
 
     def _find_links(
-        self, queries: SiteRows, own_sites: Integers, relative_noise: Floats, thread_count: int
+        self,
+        queries: SiteRows,
+        cells: Integers,
+        own_sites: Integers,
+        relative_noise: Floats,
+        thread_count: int,
     ) -> Integers:
-        """Return `[query, rank]`: the nearest remote peers within the distance limit, or -1."""
+        """Return `[query, rank]`: the nearest remote peers within the distance limit, or -1.
+
+        `cells` has each query's nearest centroid of the remote search.
+        """
         assert self._remote_search is not None
-        cells = self._remote_search.find_nearest(queries, thread_count) & SITE_MASK
         groups = _group_sites(cells, np.arange(len(cells)), self._remote_search.count)
         keys = np.empty((len(cells), _LINK_COUNT), np.int64)
 

@@ -34,6 +34,7 @@ from protoblend.aggregation.native.simd import (
 from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, PeerParameters, pool_distance
 from protoblend.aggregation.quantization import (
+    PeerRows,
     Queries,
     SiteRows,
     Words,
@@ -91,9 +92,16 @@ class Comparison(NamedTuple):
 
 
 def compare_rows(
-    panels: Panels, queries: SiteRows, own_sites: Integers, parameters: PeerParameters
+    panels: Panels,
+    queries: SiteRows,
+    own_sites: Integers,
+    parameters: PeerParameters,
+    own_rows: PeerRows | None = None,
 ) -> Comparison:
-    """Query q is site `own_sites[q]` of `panels.rows`, and not its own peer, unless that is -1."""
+    """Query q is site `own_sites[q]` of `panels.rows`, and not its own peer, unless that is -1.
+
+    With `own_rows`, it is that site of those instead, which only saves quantizing it again.
+    """
     query_count = len(own_sites)
     keys = allocate_aligned((query_count, panels.group_sites.size), np.int64)
     row_count = int(np.count_nonzero(queries.addresses))
@@ -112,9 +120,9 @@ def compare_rows(
         np.empty(BLOCK_PANEL_COUNT * ROW_COUNT, np.int64),
         np.full((query_count, BANDWIDTH_RANK), NO_PEER_KEY),
     )
-    _compute_keys(
-        panels, queries.addresses, queries.weights, own_sites, parameters, workspace, keys
-    )
+    _quantize_queries(workspace.queries, queries.addresses, own_sites, own_rows or panels.rows)
+    omitted_sites = np.full(query_count, -1) if own_rows else own_sites
+    _compute_keys(panels, queries.weights, omitted_sites, parameters, workspace, keys)
     return Comparison(keys, workspace.nearest_keys, workspace.queries)
 
 
@@ -155,16 +163,21 @@ def insert_lanes(keys: Integers, start: int, lanes: int, smallest: Integers) -> 
 
 
 @compile_kernel
+def _quantize_queries(
+    queries: Queries, addresses: Integers, own_sites: Integers, own_rows: PeerRows
+) -> None:
+    quantize_queries(queries, addresses, own_sites, own_rows)
+
+
+@compile_kernel
 def _compute_keys(
     panels: Panels,
-    addresses: Integers,
     reliabilities: Floats,
     sites: Integers,
     parameters: PeerParameters,
     work: _Workspace,
     keys: Integers,
 ) -> None:
-    quantize_queries(work.queries, addresses, sites, panels.rows)
     _describe_queries(reliabilities, work)
     group_count, part_size = len(panels.group_sites), panels.values.strides[0]
     part_size //= _PREFETCH_PARTS_PER_PANEL
