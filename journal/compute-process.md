@@ -45,9 +45,9 @@ Blends depend on the whole reference set, so no part of them is exact before the
 round. So a node starts once the inputs have been unchanged for as long as the round still lasts, and keeps the result if they
 stay unchanged. A fleet whose uploads never pause starts no such job.
 
-**One late upload discards everything.** A real fleet of 400,000 will rarely be silent for the last 15 s, so plan with the figures
+**One late upload discarded everything.** A real fleet of 400,000 will rarely be silent for the last 15 s, so plan with the figures
 without it. The load driver's uploads end at 95% of a round by default, which favours it unless one of its SDK sites is late; `--upload-window 0.998` does not. An early job also
-holds a second prepared round and a second board. [One late reference changes every blend](job-start.md), so keeping a part was not built.
+holds a second prepared round and a second board. One late reference changes every blend, but [other late uploads now keep them](job-start.md#what-a-late-upload-leaves).
 
 ## Measurements
 

@@ -24,12 +24,29 @@ room type classifier come from evenly spaced samples, which one insertion shifts
 
 | Option | Why it was not built |
 |---|---|
-| Keep an early job if the reference set is the same | It would survive about four late uploads. If each site reconnects once a day, about 40 do so during a job. It also needs a new input digest in every stored blend |
 | Predict that absent sites will repeat their uploads | With uploads spread over the round, about three references a second really change. Sites that go offline would be wrong predictions too |
 | Stable samples in algorithm version 5, and a repair of single blends | The samples have at least 600 of 51,000 references, so 20 changed references discard everything in a fifth to two fifths of the rounds, and the p99 stays. A reference is a candidate in 9% of the cells, so a repair would have to track single holders. These are estimates |
 | Statistics from the previous round, or references by arrival time | A blend would no longer be a function of its round's acknowledged uploads (P2) |
 
-So the [early job](compute-process.md#computing-before-the-close) is unchanged, and helps only a fleet that is silent before the close.
+So the [early job](compute-process.md#computing-before-the-close) helps only a fleet that is nearly silent before the close.
+
+## What a late upload leaves
+
+At first, one late upload discarded the early job. Keeping it was rejected, because it survives only a few: if each site reconnects once a day, about 40 did so during a job. With a job of
+4 s that is 18, which is still too many. But a smaller number is now cheap. **If the round's record and the references' digests are unchanged, the next job copies the early blends** of all sites with
+unchanged uploads, and replaces their input digest. The copies are ordinary tiles, so order, retries and publication are as before, and nothing depends on how the two jobs' inputs arose.
+
+| A third of 400,000 sites on four threads, one run | Wall time | CPU time |
+|---|---|---|
+| Preparing and planning, which both need | 0.56 s | 1.5 s |
+| Computing the tiles | 3.25 s | 12.2 s |
+| Comparing the inputs, and copying | 0.47 s | 1.0 s |
+
+In 40 new trials each, the reference set survived 1, 4, 16 and 64 late uploads in 93%, 53%, 8% and 0%. Up to 100,000 labelled sites, each of them is a reference, so only a late unlabelled site can leave it unchanged.
+**With uploads until the last moment, nothing can be kept:** 1,900 a second are 7,600 during a job. No early job starts then.
+
+A discarded job used to finish its preparation on every thread, which after a late upload just before the close competed with the real one. It now stops at its next range of sites.
+Its board lives until the next job has copied or refused it, so three boards can exist for that time. Sharing one file between both jobs would save that and the copy, but a discarded job's running tiles still write to it.
 
 ## What does move before the close
 

@@ -385,10 +385,78 @@ The last change took a site of a small cohort from 14,600 comparisons of curves 
 
 **What stands in the way.** At 400,000 sites a site takes about 115 microseconds, against a roofline of 41. Products and keys are 23% of the tiles' time,
 sums and loading holders 14%, selection 8%, screening 6%, and Python with NumPy and copies 20%. Outside the products, no loop exceeds 3%.
-Encoding blends in a kernel would save an estimated 5%, and would repeat the wire format.
 
 **Small cohorts without tags still cost almost four times as much.** Each is compared with 16,384 candidates, and the preparation compares every reference with 8,192 to find its links.
 The preparation is 9 of the 17 s above, on every node. A bound from some of the dimensions excludes nobody, because unrelated sites are only just beyond the limit.
+
+## Seventh attempt: encoding, AMX and cache misses
+
+**Method.** A shared Xeon (Emerald Rapids), on which equal code took 127 to 200 microseconds a site, apparently with the load on a core's other hardware thread.
+Separate runs, and even runs side by side on different cores, hid gains of 10%. So old and new code ran **on the same core at the same time**, which repeats within 1%.
+Rows marked * are shares from `perf`, or runs on different cores. A run computed a third of the load driver's 400,000 sites and wrote them to a board, with a node's allocator settings.
+Every change kept the digest of all encoded blends.
+
+A site is compared with 4,444 candidates in 11,500 pairs of rows. The local scales add 1,500 keys and 6,600 pairs. It takes 628 rows, of which 15 are new to its tile.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Encode from templates in a kernel, and compact into the output | 7% *, most of it under the GIL | Yes |
+| Store a chunk's products, and pool each site's rows in registers | None without AMX: 4,000 full sites took as long as before. AMX needs this order | Yes |
+| Products on AMX | 7% of the tiles. Products, pooling and keys went from 24% to 19% * | Yes |
+| Multiply a block of about 1,024 rows at a time | 5% for full uploads, none for the load driver's | Yes |
+| No division where the evidence is 1, as between two means | 1% * | Yes |
+| Tiles of up to 1,344 sites instead of 768: 241 instead of 303 | 6% *, for about 30 MB more scratch space in each thread | Yes |
+| Huge pages for the heap, through `glibc.malloc.hugetlb=1` | 2% to 4%, and 5% *. An idle process takes 1 MB more | Yes |
+| Three passes over the keys for the type rules, not six | 1% * | Yes |
+| Find the dominant holder by an integer maximum | 0.5% * | Yes |
+| Compare references with centroids from their stored levels, and remote ones only once | 11% of the preparation, also for small cohorts | Yes |
+| 512-bit vectors for the compiler's own loops | 1.7% | No: Numba can set this only for the whole process |
+| An allocator arena for each thread | About 4% with four threads * | No: each keeps its own peak |
+| Parts of 192 or 768 sites instead of 384 | Within 2% * | No |
+| Bound the holders of several sites at once, so that their cache misses overlap | The screening grew from 5.5% to 6.2% * | No |
+| One record for each loaded holder, one pass over the known bounds, and a longer prefetch | 0.6% together | No |
+| A masked addition in the ranking | LLVM emits the same code | No |
+
+**The templates repeat almost nothing of the wire format.** msgspec encodes one blend for each combination of shared fields, id length and class count. The offsets of a site's
+own values are where the bytes change with those values. `Blend` objects are now decoded from these bytes, so the golden digests check what sites get.
+
+**Wrong guesses.** AMX multiplies eight times as fast as VNNI, so I expected 3 us for the products. They take 7: a part reads 6 MB of panels from the L3 cache, and a rare class fills a
+fraction of a register's 16 rows. I also expected the division to hide behind the pooling, and it still takes 3 us. And I took the screening's time for the latency of single cache misses,
+but a tile of labelled sites changes its pivot about 1,000 times, and each change discards the bounds that were computed ahead.
+
+**Result** against 874798d7, in CPU seconds on one shared core. The new code has huge pages, as in a node.
+
+| Fleet | Preparation and planning: before, after | Tiles: before, after |
+|---|---|---|
+| A third of the load driver's 400,000 (4 runs, within 1%) | 1.71, 1.33 | 16.1, 12.9 |
+| A third of 200,000, 80% unlabelled | 1.76, 1.47 | 9.9, 8.3 |
+| A third of 120,000, 10% faulty | 1.28, 1.03 | 4.7, 3.7 |
+| A third of 60,000 in cohorts of ten | 7.8, 5.5 | 8.5, 7.2 |
+| A third of 40,000 full uploads | 1.30, 0.99 | 1.85, 1.51 |
+| All of the load driver's 4,000 | 0.08, 0.07 | 0.31, 0.26 |
+| All of 4,000 typical; full | 0.05, 0.05; 0.09, 0.09 | 0.40, 0.35; 0.70, 0.53 |
+
+All but the first row are one run. On four threads, `benchmarks/kernel.py` takes 0.16 s for a third of 4,000 sites, as before.
+
+With AVX2 alone the tiles of 400,000 take 8% to 10% less, and with VNNI 12% to 13%, both without huge pages. Full uploads at 4,000 sites are then no faster.
+The digests also agreed for all eight kinds of fleet at 4,000 sites, and for versions 1 to 5 with four fleets of up to 40,000.
+
+**Owners.** Of the 4,096 shards, the default nodes owned 1,344, 1,449 and 1,303. With each node's ranks as its scores, they own 1,352, 1,405 and 1,339, so the largest is 2.9% above the mean instead of 6.1%.
+For 300 random triples of names, the median excess fell from 2.1% to 1.3%. Only 1.3% of the shards move, and a failure still moves only the failed node's.
+More shards would be more even, but would give two thirds of the sites another owner during an upgrade. Moving the excess to standbys would move shards between survivors at each failure.
+
+**What stands in the way.** A site takes about 100 us on a quiet core, against the roofline of 41. No loop exceeds 6%.
+
+| Step | Microseconds * | Why |
+|---|---|---|
+| Products, pooling and keys | 22 | 47 KB of keys for each site go through the L3 cache. Sites of a cohort differ mostly by noise in all dimensions, so I found no bound that excludes a candidate |
+| Type rules and selection | 20 | Several passes over those keys |
+| Weights, sums and loading holders | 19 | The sums themselves are 5. The rest is scalar work for each of 628 holders |
+| Screening, alignment and calibration | 14 | |
+| Packing candidates, and encoding | 10 | Memory |
+| Python, NumPy, the allocator and Linux | 17 | About 1,500 calls for each tile |
+
+In a real node of two cores with 40,000 sites, the compute process took 100 us for each site after the close, of which about nine tenths were preparation and tiles. So its other work was not changed.
 
 ## Not built
 

@@ -118,9 +118,9 @@ def _create_template(
     blend = Blend(**fields._asdict(), **create_values(0))
     encoded = EncodedBlends.encode_blends([blend])
     content, offsets = np.frombuffer(encoded.content, np.uint8), []
+    other_values = create_values(1)
     for name in "site_id", "classes", rows_field, "support":
-        value = create_values(1)[name]
-        other = EncodedBlends.encode_blends([replace(blend, **{name: value})]).content
+        other = EncodedBlends.encode_blends([replace(blend, **{name: other_values[name]})]).content
         offsets.append(int(np.argmax(np.frombuffer(other, np.uint8) != content)))
     site_id, classes, rows, support = offsets
     content = np.concatenate([content[:rows], content[rows + rows_size_bytes :]])

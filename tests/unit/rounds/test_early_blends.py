@@ -53,7 +53,8 @@ def write_board(data, tiles):
     return board
 
 
-def test_copied_blends_equal_computed_ones():
+def test_copied_blends_equal_computed_ones(monkeypatch):
+    monkeypatch.setattr("protoblend.rounds.early_blends._TILE_SIZE", 7)
     uploads = create_fleet()
     early_data, tiles = load_round(uploads)
     early_blends = EarlyBlends(write_board(early_data, tiles), early_data)

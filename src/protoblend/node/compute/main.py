@@ -20,7 +20,7 @@ from protoblend.runtime.tasks import run_periodically
 from protoblend.serving.ipc.supervisor import run_child
 
 _RELOAD_INTERVAL_SECONDS = 2.0
-# About the scratch space of eight tiles, which the next ones would otherwise fault in again.
+# About the scratch space of six tiles, which the next ones would otherwise fault in again.
 _MAX_FREE_SIZE_BYTES = 512 << 20
 
 
