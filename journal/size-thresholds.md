@@ -21,5 +21,9 @@ Each quick fault case gets a second, scaled run through a hidden pytest paramete
 admin routes and the blends with those of an unscaled worker. It requires no threshold that needs a burst of requests, because
 that would depend on the scheduler. Each run prints what it crossed.
 
+**Result.** 91 scaled cases ran once each and passed, so no path was broken. The restart test alone crosses nearly every threshold
+that has an observable operand, the bursts included. Two were crossed by no run: the step of the search for references after manifests
+expire, and the limit of the sites that admission remembers during an overload. The latter has a unit test.
+
 **Not scaled:** limits that change an answer, such as the cap on the receipts that are scanned after a restore, and the sizes of the
 reference set and of the cells, which are part of an algorithm version.

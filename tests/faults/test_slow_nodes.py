@@ -86,3 +86,20 @@ async def test_a_uniformly_slow_cluster_keeps_its_leader(
         await asyncio.sleep(2 * RECOVERY_SECONDS)
         await load.wait_for_full_round()
     assert not any(cluster.count_log_lines(name, "transferring etcd's") for name in cluster.names)
+
+
+@pytest.mark.fault_matrix
+async def test_a_leader_with_short_repeated_stalls_is_replaced(create_cluster):
+    """Each stall is too short for the window of 16 samples."""
+    cluster = await create_cluster()
+    async with run_delta_load(cluster, round_interval_seconds=ROUND_SECONDS) as load:
+        (slow_name,) = await cluster.choose_nodes("leader")
+        deadline = time.monotonic() + 300
+        while await cluster.choose_nodes("leader") == [slow_name]:
+            assert time.monotonic() < deadline
+            async with SLOWDOWNS["cpu"](cluster, slow_name, 0.3):
+                await asyncio.sleep(1.2)
+            await asyncio.sleep(4.8)
+        log_step(f"{slow_name} no longer leads")
+        await load.wait_for_full_round()
+    assert any(cluster.count_log_lines(name, "transferring etcd's") for name in cluster.names)

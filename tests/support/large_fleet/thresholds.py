@@ -7,7 +7,10 @@ None of them may change an answer. Add each new size threshold or step size here
 SCALED_THRESHOLDS = {
     "admin.verification": {"_SITES_PER_BATCH": 16},
     "aggregation.peer.planning": {"_BLOCK_SIZE": 24},
-    "aggregation.peer.search.distances": {"_MAX_DOUBLED_PART_PEER_COUNT": 8},
+    "aggregation.peer.search.distances": {
+        "_MAX_DOUBLED_PART_PEER_COUNT": 8,
+        "_QUERY_BLOCK_ROW_COUNT": 16,
+    },
     "aggregation.sites": {"BATCH_SIZE": 16, "TILE_SIZE": 12},
     "control.archive.checkpointer": {"_MAX_ENTRIES_BETWEEN_CHECKPOINTS": 20},
     "control.archive.expected_records": {"_ROWS_PER_STEP": 7},
@@ -16,7 +19,7 @@ SCALED_THRESHOLDS = {
     "control.state.tables": {"ITEMS_PER_STEP": 7},
     "delivery.blend_fetcher": {"_MAX_BLENDS_PER_CALL": 2},
     "delivery.blend_source": {"_BLENDS_PER_MESSAGE": 2, "_BLENDS_PER_STEP": 5},
-    "delivery.long_poll": {"MAX_BATCH_SIZE": 2},
+    "delivery.long_poll": {"MAX_BATCH_SIZE": 2, "_SENDS_PER_ITERATION": 1},
     "ingest.admission": {"_MAX_SERVED_SITE_COUNT": 4},
     "ingest.batcher": {"_MAX_BATCH_UPLOAD_COUNT": 3, "_MAX_PACED_UPLOAD_RATE": 10},
     "ingest.storage.reader": {"_BATCH_SIZE": 3},
@@ -70,6 +73,7 @@ RARELY_CROSSED_NAMES = {
     "delivery.blend_fetcher._MAX_BLENDS_PER_CALL",
     "delivery.blend_source._BLENDS_PER_MESSAGE",
     "delivery.long_poll.MAX_BATCH_SIZE",
+    "delivery.long_poll._SENDS_PER_ITERATION",
     "ingest.batcher._MAX_BATCH_UPLOAD_COUNT",
     "node.frontend.blend_api._MIN_DELIVERY_POLL_COUNT",
     "rounds.inputs._MAX_UPLOADS_PER_PREFETCH",
