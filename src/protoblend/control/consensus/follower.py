@@ -397,6 +397,8 @@ class LogFollower:
                 logger.error("%s; reloading the state", error)
                 async with self._apply_lock:
                     self.current_state, self.applied_index = None, 0
+                    if self.record_log is not None:
+                        self.record_log.contradiction = None
                     for listener in self.discard_listeners:
                         listener()
             async with self._load_lock:

@@ -91,6 +91,8 @@ class RecordLog:
         self.conflict_count = 0
         # The checkpoint that a voter named at the last `CompactedError` of a read.
         self.offered_checkpoint: Checkpoint | None = None
+        # Why the reader's state is void. The reader sets it to None once it has discarded it.
+        self.contradiction: str | None = None
         self._own_address = own_address
         self._client = client
         self._list_aggregators = list_aggregators
@@ -103,7 +105,12 @@ class RecordLog:
         self._call_counts: collections.Counter[tuple[str, bool]] = collections.Counter()
 
     def set_state(self, index: int, state: ClusterState) -> None:
-        """Declare that the reader has applied the entries up to `index` to `state`."""
+        """Declare that the reader has applied the entries up to `index` to `state`.
+
+        Raises `ContradictionError` while that state is void, whichever call has found that.
+        """
+        if self.contradiction is not None:
+            raise ContradictionError(self.contradiction)
         self._state, record = state, self.record
         self.is_active = uses_record(state) and index >= record.chain.base_index
         is_worker = self._own_address.role == "worker"
@@ -267,7 +274,8 @@ class RecordLog:
             index = record.confirmed_index
             record.replace_chain(Chain(NULL_POSITION))
             self.is_active = False
-            raise ContradictionError(f"a majority has other entries up to log index {index}")
+            self.contradiction = f"a majority has other entries up to log index {index}"
+            raise ContradictionError(self.contradiction)
         if not record.voters:
             raise UnavailableError("this node has loaded its commit record again")
         last_index = record.get_visible_index()

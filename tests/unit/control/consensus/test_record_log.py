@@ -13,6 +13,7 @@ from protoblend.control.consensus import record_log
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.consensus.record_log import RecordLog
 from protoblend.control.log.interface import LogPage
+from protoblend.control.log.record.chain import Chain, Position
 from protoblend.control.log.record.files import RecordFiles
 from protoblend.control.state import commands
 from protoblend.control.state.initial_state import create_initial_state
@@ -207,6 +208,30 @@ async def test_an_entry_that_etcd_has_undone_stays_and_its_replacement_is_skippe
     network.silent_names = "a"
     await network.followers["b"].submit(create_close(2))
     assert [await network.read_round(name) for name in "bcw"] == [3] * 3
+
+
+@pytest.mark.parametrize("finder", ["read", "append"])
+async def test_a_contradicted_state_is_discarded_whichever_call_finds_that(create_network, finder):
+    network = await create_network()
+    stale = network.followers["c"]
+    await network.followers["a"].submit(create_close())
+    await network.followers["a"].submit(create_plain_command())
+    await network.read_round("c")
+    # The other devices are rolled back, and confirm a shorter history.
+    for name in "ab":
+        (record := network.followers[name].log.record).replace_chain(Chain(Position(1, b"other")))
+        record.set_applied(Position(1, b"other"), "abc")
+    stale._load_checkpoint = AsyncMock(side_effect=UnavailableError("no checkpoint"))
+    if finder == "read":
+        assert not await stale.confirm_state()
+    else:
+        stale.synchronize = AsyncMock()
+        with pytest.raises(UnavailableError, match="did not find its entry"):
+            await stale.submit(create_plain_command())
+    assert not await stale.confirm_state()
+    with pytest.raises(UnavailableError, match="no checkpoint"):
+        await stale.read_to_head()
+    assert (stale.current_state, stale.log.contradiction) == (None, None)
 
 
 async def test_three_histories_with_one_vote_each_end_as_one(create_network):
