@@ -45,6 +45,8 @@ unchanged uploads, and replaces their input digest. The copies are ordinary tile
 In 40 new trials each, the reference set survived 1, 4, 16 and 64 late uploads in 93%, 53%, 8% and 0%. Up to 100,000 labelled sites, each of them is a reference, so only a late unlabelled site can leave it unchanged.
 **With uploads until the last moment, nothing can be kept:** 1,900 a second are 7,600 during a job. No early job starts then.
 
+On three real nodes with 25 sites, a site without labels uploaded 0.1 to 0.35 s before each of four closes. A temporary log line showed that the other 24 blends were copied each time, and all equalled their recomputation.
+
 A discarded job used to finish its preparation on every thread, which after a late upload just before the close competed with the real one. It now stops at its next range of sites.
 Its board lives until the next job has copied or refused it, so three boards can exist for that time. Sharing one file between both jobs would save that and the copy, but a discarded job's running tiles still write to it.
 
