@@ -28,14 +28,13 @@ _MIN_SOCKET_UPLOAD_COUNT = 128
 _MAX_SOCKET_REFUSAL_COUNT = 4
 # After the batcher has refused an upload, its queue lasts far longer than this.
 _FULL_QUEUE_SECONDS = 0.05
-# Retries are scheduled at this multiple of the rate of commits, because the SDK is refused by two
-# nodes and returns to one.
-_RETRY_RATE_FACTOR = 2
+# Retries are scheduled at this multiple of the rate of commits. The SDK is refused by two nodes
+# and returns to one, and commits are faster once the refusals have ended.
+_RETRY_RATE_FACTOR = 3
 _RATE_WINDOW_SECONDS = 2.0
 _MAX_RETRY_SECONDS = 10
 # Overload ends when no upload has been refused for this long.
 _RECOVERY_SECONDS = 0.5
-_FLOOD_COUNT = 100
 
 
 class UploadAdmission:
@@ -44,8 +43,10 @@ class UploadAdmission:
         # Of the uploads that the state process has.
         self._upload_count = 0
         self._full_queue_time = -math.inf
-        self._arrival_times = _create_time_window(_MIN_SOCKET_UPLOAD_COUNT)
-        self._refusal_times = _create_time_window(_FLOOD_COUNT)
+        self._arrival_times = collections.deque(
+            [-math.inf] * _MIN_SOCKET_UPLOAD_COUNT, _MIN_SOCKET_UPLOAD_COUNT
+        )
+        self._refusal_time = -math.inf
         self._commit_times: collections.deque[float] = collections.deque()
         # Since the last admitted upload.
         self._refusal_count = 0
@@ -55,12 +56,7 @@ class UploadAdmission:
 
     @property
     def is_overloaded(self) -> bool:
-        return self._get_time() - self._refusal_times[-1] < _RECOVERY_SECONDS
-
-    @property
-    def is_flooded(self) -> bool:
-        """Whether many uploads are refused. A reconnection storm causes only a few refusals."""
-        return self._get_time() - self._refusal_times[0] < _RECOVERY_SECONDS
+        return self._get_time() - self._refusal_time < _RECOVERY_SECONDS
 
     def admit_upload(self, site_id: str, socket_delay_seconds: float, closes_at: float) -> None:
         """Raises `ProblemError` to refuse an upload to the open round, which `closes_at`."""
@@ -98,7 +94,7 @@ class UploadAdmission:
         now = self._get_time()
         self._commit_times.append(now)
         self._expire_commit_times(now)
-        is_overloaded = now - self._refusal_times[-1] < _RECOVERY_SECONDS
+        is_overloaded = now - self._refusal_time < _RECOVERY_SECONDS
         if is_overloaded and len(self._served_site_ids) < _MAX_SERVED_SITE_COUNT:
             self._served_site_ids.add(site_id)
         elif self._served_site_ids:
@@ -106,9 +102,9 @@ class UploadAdmission:
 
     def _refuse_upload(self, now: float, closes_at: float) -> NoReturn:
         # The backlog shrinks only while this front end has spare capacity.
-        if (spare_seconds := now - self._refusal_times[-1]) > _RECOVERY_SECONDS:
+        if (spare_seconds := now - self._refusal_time) > _RECOVERY_SECONDS:
             self._backlog_seconds = max(self._backlog_seconds - spare_seconds, 0)
-        self._refusal_times.append(now)
+        self._refusal_time = now
         self._refusal_count += 1
         raise ProblemError(
             ErrorCode.OVERLOADED,
@@ -129,8 +125,3 @@ class UploadAdmission:
         max_seconds = min(_MAX_RETRY_SECONDS, seconds_until_close / 2)
         self._backlog_seconds = min(self._backlog_seconds + spacing_seconds, max_seconds)
         return max(round(self._backlog_seconds), 1)
-
-
-def _create_time_window(count: int) -> collections.deque[float]:
-    """Return the times of the last `count` events, none of which has happened yet."""
-    return collections.deque([-math.inf] * count, count)

@@ -63,6 +63,9 @@ _PRELOAD_REFERENCE_MARGIN = 1.05
 # Prefetches are a second apart, or use 1% of a core, and become more frequent near the close.
 _PREFETCH_INTERVAL_SECONDS = 1.0
 _MIN_PREFETCH_INTERVAL_SECONDS = 0.05
+# An upload that an aggregator lacks is usually on its way, and a fetch would double the traffic of
+# a link that is already slow. So it asks other nodes only this often, and this near the close.
+_REMOTE_PREFETCH_INTERVAL_SECONDS = 10.0
 _PREFETCH_DUTY_CYCLE = 0.01
 _PREFETCH_FRACTION_UNTIL_CLOSE = 0.25
 # A site that has replaced its upload will probably do so again. So such uploads are prefetched only
@@ -106,7 +109,12 @@ class RoundInputs:
         copy: StateCopy,
         archive: ReceiptArchive,
         rank_shards: Callable[[], ShardRanks],
+        *,
+        is_aggregator: bool = False,
     ) -> None:
+        self._is_aggregator = is_aggregator
+        # When a prefetch last asked other nodes too.
+        self._remote_prefetch_time = -math.inf
         self._copy = copy
         self._archive = archive
         self._rank_shards = rank_shards
@@ -162,11 +170,20 @@ class RoundInputs:
         all_rows, is_complete = await asyncio.to_thread(select_rows)
         self._selection_seconds = time.monotonic() - start_time
         rows = all_rows[:_MAX_UPLOADS_PER_PREFETCH]
-        async for _ in self.iterate_uploads(index, rows, retain=True):
+        is_local = (
+            self._is_aggregator
+            and not self._has_backlog
+            and start_time - self._remote_prefetch_time
+            < _REMOTE_PREFETCH_INTERVAL_SECONDS
+            < seconds
+        )
+        if not is_local:
+            self._remote_prefetch_time = start_time
+        async for _ in self.iterate_uploads(index, rows, retain=True, is_local=is_local):
             if self._copy.state.open_round is not source:
                 return
         self._has_backlog = len(rows) < len(all_rows)
-        if is_complete and not self._has_backlog:
+        if is_complete and not self._has_backlog and (not is_local or index.is_held[rows].all()):
             self._prefetched_version = version
 
     def start_preload(

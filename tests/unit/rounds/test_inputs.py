@@ -127,6 +127,31 @@ async def test_a_node_prefetches_only_the_references_and_its_shards(cluster):
     assert node.read_digests == []
 
 
+@pytest.mark.parametrize(("seconds_until_close", "is_remote"), [(600, False), (5, True)])
+async def test_an_aggregator_waits_for_uploads_on_their_way(
+    cluster, monkeypatch, seconds_until_close, is_remote
+):
+    async def read_nothing(keys):
+        return {}
+
+    monkeypatch.setattr(inputs_module, "time", clock := Clock())
+    node = Node(cluster, "c")
+    node.copy.read_local_uploads = read_nothing
+    node.copy.get_seconds_until_close = lambda: seconds_until_close
+    inputs = RoundInputs(
+        node.copy, cluster.nodes["c"].archive, lambda: node.ranks, is_aggregator=True
+    )
+    monkeypatch.setattr(inputs_module, "_REPLACEMENT_MARGIN_SECONDS", 1000)
+    await inputs.prefetch_uploads()
+    await commit_uploads(cluster, SITE_IDS[:1], sequence=2)
+    node.read_digests.clear()
+    await inputs.prefetch_uploads()
+    assert len(node.read_digests) == is_remote
+    clock.seconds += 11
+    await inputs.prefetch_uploads()
+    assert len(node.read_digests) == 1
+
+
 async def repeat_uploads(cluster, round_number, site_ids):
     receipts = [UnchangedReceipt(site_id, 1, 1, round_number - 1, 1) for site_id in site_ids]
     await cluster.submit(CommitReceipts(round=round_number, epoch=0, new=[], unchanged=receipts))

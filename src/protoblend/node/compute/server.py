@@ -69,7 +69,12 @@ class ComputeServer:
             for niceness in (_LIVE_ROUND_NICENESS, _OLD_ROUND_NICENESS)
         )
         rank_shards = functools.partial(copy.owners.rank_shards, name)
-        self._inputs = RoundInputs(copy, ReceiptArchive(copy, copy), rank_shards)
+        self._inputs = RoundInputs(
+            copy,
+            ReceiptArchive(copy, copy),
+            rank_shards,
+            is_aggregator=bundle.config.node.role == "aggregator",
+        )
         self._scheduler = Scheduler(
             name, copy, lambda number: RoundJob(number, self._inputs, live_pool, self), thread_count
         )

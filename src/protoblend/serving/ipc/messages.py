@@ -193,8 +193,6 @@ class Status(_Message):
     is_cut_off: bool = False
     # If false, this front end leaves new connections to others.
     is_accepting: bool = True
-    # For how long the node has been deferring handshakes, or 0.
-    overload_seconds: float = 0.0
     # The Unix time of the open round's close.
     closes_at: float = 0.0
     # Whether every front end is short of descriptors, and no other will start.
