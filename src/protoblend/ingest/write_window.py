@@ -5,9 +5,13 @@ remaining uploads wait before their write, where a timeout or a copy wastes noth
 See journal/overload.md.
 """
 
+import math
+
 MIN_WINDOW_SIZE_BYTES = 256 << 10
 # A write may queue for this long. Sites send a copy of an upload after 1 s.
 _QUEUE_DELAY_SECONDS = 0.4
+# Of the shortest write, for the variation of a long latency.
+_LATENCY_FACTOR = 1.25
 # Below `WRITE_TIMEOUT_SECONDS`.
 _MAX_TARGET_SECONDS = 3.0
 # A link's token bucket or a disk's cache passes a small write faster than it could a large one.
@@ -22,8 +26,8 @@ class WriteWindow:
     def __init__(self) -> None:
         self._size_bytes: float = MIN_WINDOW_SIZE_BYTES
         self._used_bytes = 0
-        # The shortest write since the window was minimal, which no smaller window could shorten.
-        self._base_seconds = 0.0
+        # The shortest write since the last one that even the minimal window made too slow.
+        self._base_seconds = math.inf
 
     def choose_batch_size_bytes(self, queued_bytes: int) -> int:
         """Each batch has a fixed cost, so only a queue that does not fit is divided."""
@@ -57,9 +61,10 @@ class WriteWindow:
         A write that is not stored can only reduce the window.
         """
         is_minimal = self._size_bytes == MIN_WINDOW_SIZE_BYTES
-        if is_stored and (is_minimal or seconds < self._base_seconds):
+        has_latency_risen = is_minimal and seconds > self._get_target_seconds()
+        if is_stored and (has_latency_risen or seconds < self._base_seconds):
             self._base_seconds = seconds
-        target_seconds = min(_QUEUE_DELAY_SECONDS + 2 * self._base_seconds, _MAX_TARGET_SECONDS)
+        target_seconds = self._get_target_seconds()
         size_bytes = (
             backlog_bytes * target_seconds / max(seconds, target_seconds / _MAX_GROWTH_FACTOR)
         )
@@ -67,3 +72,6 @@ class WriteWindow:
             self._size_bytes = max(min(self._size_bytes, size_bytes), MIN_WINDOW_SIZE_BYTES)
         elif is_stored:
             self._size_bytes = max(self._size_bytes, size_bytes)
+
+    def _get_target_seconds(self) -> float:
+        return min(_QUEUE_DELAY_SECONDS + _LATENCY_FACTOR * self._base_seconds, _MAX_TARGET_SECONDS)
