@@ -6,6 +6,7 @@ import struct
 import time
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -142,3 +143,18 @@ async def test_a_probe_that_retries_in_a_flood_precedes_the_older_connections(co
         address = probe.getsockname()
         await wait_until(lambda: address in [each.getpeername() for each in accepted], 10, 0)
         assert flood[0].getsockname() not in [each.getpeername() for each in accepted]
+
+
+@pytest.mark.parametrize(("has_backlog", "expected_seconds"), [(False, 0), (True, 0.09)])
+async def test_handshakes_wait_while_the_open_connections_have_a_backlog(
+    connect_clients, monkeypatch, has_backlog, expected_seconds
+):
+    delays = []
+    monkeypatch.setattr(listener.Listener, "_schedule_step", lambda _, delay: delays.append(delay))
+    monkeypatch.setattr(
+        SocketPoller, "has_backlog", property(lambda _: has_backlog, Mock()), raising=False
+    )
+    connect_clients(8, handshake_seconds=0.02)
+    time.sleep(0.3)
+    await wait_until(lambda: delays, 10, 0)
+    assert delays[0] == pytest.approx(expected_seconds)
