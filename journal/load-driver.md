@@ -30,10 +30,9 @@ additions, so no upload is stored. An upload is new with a probability of 3%, ex
 the sites each send a duplicate to the closed round, an upload that it must refuse, and a blend request
 without `after`.
 
-**The client** follows rules 1, 5 to 8 and 10 to 12 of [the API](../docs/api.md#writing-a-client): it
-connects to the owner and the standby, repeats a poll every 40 s, watches a late owner, hedges and
-backs off. By default it follows them as version 0.3.1 stated them; `--client documented` also uses `expected_blend_seconds`. Its only key share is X25519, and the nodes keep their host's TLS settings. It verifies
-certificates, but not their cutoff and revocation names. It sends no deltas, gzip or JSON, and never reports a
+**The client** was at first a summary of the rules in [the API](../docs/api.md#writing-a-client), as version 0.3.1 stated them.
+[It now repeats the SDK](#the-driver-was-easier-than-real-sites). Its only key share is X25519, and the nodes keep their host's TLS settings.
+It verifies each distinct certificate once, but not its cutoff and revocation names. It sends no gzip, JSON or TCP keepalive probes, and never reports a
 `deviations_key`. Until 59e9e38a it kept hedging after a timeout, against rule 12.
 
 **Open loop.** Each upload has a scheduled time, and starts then whatever is still in flight. Its
@@ -117,4 +116,28 @@ ephemeral ports. With 16,384 ports, 48 machines ran a million sites.
 ## The last close was too easy
 
 A run ended with a close that no uploads followed, although a real fleet starts its next round at once. [That doubled the p99](time-table.md).
-`--overlap-seconds` continues the uploads. It is off by default only so that earlier commands measure the same traffic: turn it on for any new figure.
+`--overlap-seconds` continues the uploads.
+
+## The driver was easier than real sites
+
+An independent test found that requests for space definitions alone made a fleet of 150,000 miss its round, and the driver had never sent one.
+A comparison with `protoblend.site` showed more differences:
+
+| Real agents | The driver until then |
+|---|---|
+| Start with a blend, the open round, the blend again and a definition, and some with a join | Only the open round |
+| Read the open round within 1 s of the blend, and upload in the first half of the round | Uploaded evenly over the round |
+| Send an unchanged upload as a delta | Sent the whole body |
+| Open a second connection for a request beside a poll | Used the idle standby |
+| Try all three nodes every 1.5 s while their ports are closed | Tried one every 7.5 s |
+| Hedge a poll while it connects | Waited for its timeout |
+
+A summary of the rules would drift again, so `driver/` now repeats the SDK's ranking, retry plan, dispatcher, poll and connection opener, in C++ coroutines with the same names.
+`--client` selects the rules of 0.4.0 or [of 0.4.1](site-pacing.md). Neither resumes TLS sessions. The driver checks each join's token, the settings that the join token gave, and each definition's value.
+`--schedule window` keeps the earlier times of uploads, which the busy sites and all first uploads still use. An agent's later uploads are not open-loop: one that is late starts
+the next later, and the report counts the sites that missed a round. `--start-fraction` models a fleet that was running before.
+
+Figures from before this change are not comparable. At 400,000 sites, 0.4.0's request after the blend alone was hedged 2.3 million times in three rounds.
+
+With one core for 42,000 sites, the driver itself collapsed in a restart, with a lag of 35 s. Verifying each certificate once, which had gained nothing with OpenSSL 3.0, was then added, but not measured alone.
+Give the driver at least as many cores as the nodes, and read its lag.

@@ -67,7 +67,8 @@ class Call : public std::enable_shared_from_this<Call> {
         int node = plan.choose_node(list_busy_nodes());
         bool may_hedge =
             !get_options().is_plain && !(request.kind == "upload" && client.is_uplink_slow);
-        if (node >= 0 && running.size() < (may_hedge ? MAX_PARALLEL_ATTEMPTS : 1)) {
+        if (node >= 0 && (get_options().is_plain || client.may_start_attempt()) &&
+            running.size() < (may_hedge ? MAX_PARALLEL_ATTEMPTS : 1)) {
             counters["hedge " + std::string(request.kind)] += !running.empty();
             plan.record_start(node);
             Request copy = request;
@@ -125,6 +126,7 @@ class Call : public std::enable_shared_from_this<Call> {
             client.is_uplink_slow = true;
         if (is_retryable(response)) {
             double seconds = plan.record_failure(response);
+            client.retry_time = get_time() + seconds;
             // An attempt that has already been hedged needs no replacement.
             if (overtaken_nodes.size() == running.size())
                 timer = send_attempt_after(wait_for_seconds(seconds), ++timer_number);

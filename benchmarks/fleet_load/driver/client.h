@@ -60,6 +60,8 @@ class Client {
     std::map<std::string_view, LatencyEstimate> latencies;
     // From an upload's timeout until a receipt takes under 8 s: site/client/uplink.py.
     bool is_uplink_slow = false;
+    // The end of the latest backoff of any request.
+    double retry_time = 0;
 
     Client(uint32_t site_index, std::string site_id, std::string token)
         : site_index(site_index), site_id(site_id), token(token) {}
@@ -95,6 +97,16 @@ class Client {
         }
     }
 
+    // After a failed handshake, a site without any connection opens one at a time.
+    bool may_start_attempt() const {
+        if (get_options().is_previous_release || get_time() > congestion_time + SUSPECT_SECONDS)
+            return true;
+        if (ranking.is_connected(ranking.rank_nodes()[0])) return true;
+        return get_time() >= retry_time && std::ranges::none_of(connections, [](auto& connection) {
+                   return !connection->is_closed() && !connection->is_established;
+               });
+    }
+
     bool is_busy(int node) const {
         return std::ranges::any_of(connections, [&](auto& connection) {
             return connection->node == node && !connection->is_closed() && !connection->is_idle();
@@ -111,6 +123,7 @@ class Client {
 
   private:
     std::vector<std::shared_ptr<Connection>> connections;
+    double congestion_time = 0;
     // The latest watch while it is in flight, and the wakers of the attempts that wait for its end.
     std::shared_ptr<Attempt> watch;
     std::vector<std::function<void()>> watch_wakers;
@@ -179,5 +192,6 @@ class Client {
             ranking.record_answer(node, response.get_header("Protoblend-Owners"));
         else if (response.get_header("Connection") == "close") ranking.record_disconnection(node);
         if (is_shed(response)) ranking.record_overload();
+        if (is_shed(response) || response.code == "connect_timeout") congestion_time = get_time();
     }
 };

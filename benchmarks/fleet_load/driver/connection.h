@@ -96,7 +96,7 @@ class Connection : public EventHandler, public std::enable_shared_from_this<Conn
         double seconds = get_options().is_plain ? PLAIN_TIMEOUT_SECONDS : HANDSHAKE_TIMEOUT_SECONDS;
         loop.call_later(seconds, [weak = weak_from_this()] {
             if (auto self = weak.lock(); self && !self->is_established)
-                self->close_socket("timeout");
+                self->close_socket("connect_timeout");
         });
     }
 

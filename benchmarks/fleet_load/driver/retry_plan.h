@@ -49,7 +49,7 @@ class RetryPlan {
         state.is_tried = true;
         state.refusal_count += response.code == "unavailable" && !has_retry_here;
         failure_count++;
-        bool is_timeout = response.code == "timeout", is_limited = response.status == 429;
+        bool is_timeout = response.code.ends_with("timeout"), is_limited = response.status == 429;
         bool should_stay = has_retry_here && now < overload_start_time + MAX_RETRY_HERE_SECONDS;
         bool has_next_node = std::ranges::any_of(ranking.rank_nodes(), [&](int node) {
             return !states[node].is_tried && (!should_stay || ranking.is_connected(node));
@@ -90,7 +90,7 @@ class RetryPlan {
         auto get_elapsed_seconds = [now = get_time()](double& start_time) {
             return now - (start_time = std::min(start_time, now));
         };
-        if (response.code == "timeout")
+        if (response.code.ends_with("timeout"))
             return draw_overload_seconds(get_elapsed_seconds(timeout_start_time));
         if (is_shed(response) || should_stay)
             return draw_overload_seconds(get_elapsed_seconds(overload_start_time));

@@ -8,6 +8,7 @@ See journal/hedging.md and journal/recovery.md.
 import asyncio
 import contextlib
 import functools
+import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequence
@@ -25,7 +26,7 @@ from protoblend.site.client.requests import (
     is_delta_refused,
     is_node_unavailable,
 )
-from protoblend.site.client.routing import NodeRanking
+from protoblend.site.client.routing import SUSPECT_SECONDS, NodeRanking
 from protoblend.site.client.transport import (
     CONNECT_TIMEOUT_SECONDS,
     Attempt,
@@ -151,6 +152,8 @@ class Dispatcher:
         self._latencies = defaultdict[str, timing.LatencyEstimate](timing.LatencyEstimate)
         self._last_failure: str | None = None
         self._accepts_deltas = False
+        # Of the latest handshake that was shed or timed out, and the end of the latest backoff.
+        self._congestion_time = self._retry_time = -math.inf
 
     @contextlib.asynccontextmanager
     async def limit_duration(self, subject: str, timeout_seconds: float) -> AsyncIterator[None]:
@@ -177,7 +180,7 @@ class Dispatcher:
             while True:
                 if timer is None:
                     url = plan.choose_node(running.values())
-                    if url and len(running) < MAX_PARALLEL_ATTEMPTS:
+                    if url and len(running) < MAX_PARALLEL_ATTEMPTS and self._may_start_attempt():
                         plan.record_start(url)
                         is_last = plan.should_close_connection(url)
                         running[self._start_attempt(request, url, is_last=is_last)] = url
@@ -194,6 +197,7 @@ class Dispatcher:
                         self._last_failure = f"{task.result().node_url}: {error}"
                     is_sent = is_request_sent(task)
                     delay_seconds = plan.record_failure(task.result(), is_sent=is_sent)
+                    self._retry_time = time.monotonic() + delay_seconds - _TIMER_RESOLUTION_SECONDS
                     # An attempt that has already been hedged needs no replacement.
                     if len(overtaken_urls) == len(running):
                         timer.cancel()
@@ -241,6 +245,14 @@ class Dispatcher:
     async def disconnect(self) -> None:
         self.ranking.forget_connections()
         await self._transport.close_connections()
+
+    def _may_start_attempt(self) -> bool:
+        """After a failed handshake, requests share one attempt and backoff until one connects."""
+        now, ranking = time.monotonic(), self.ranking
+        is_connected = any(map(ranking.is_connected, ranking.rank_nodes()))
+        if is_connected or now > self._congestion_time + SUSPECT_SECONDS:
+            return True
+        return now >= self._retry_time and all(map(is_request_sent, self._attempts))
 
     async def _wait_for_hedge(
         self,
@@ -297,8 +309,11 @@ class Dispatcher:
             self._accepts_deltas = DELTA_UPLOADS_HEADER in attempt.headers
         if attempt.status is None:
             self.ranking.record_failure(url)
-            if _is_shed(attempt, is_sent=is_request_sent(asyncio.current_task())):
+            is_sent = is_request_sent(asyncio.current_task())
+            if _is_shed(attempt, is_sent=is_sent):
                 self.ranking.record_overload()
+            if not is_sent and attempt.duration_seconds >= MIN_SHED_DELAY_SECONDS:
+                self._congestion_time = time.monotonic()
         elif attempt.status < 500:
             self.ranking.record_answer(url, attempt.headers.get(OWNERS_HEADER))
         if attempt.headers.get("Connection") == "close" and attempt.status == 503:

@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 import random
+import socket
 import time
 from types import SimpleNamespace
 
@@ -8,7 +9,7 @@ import pytest
 
 from protoblend import ClusterUnavailableError
 from protoblend.protocol.errors import ErrorCode
-from protoblend.site.client import failover
+from protoblend.site.client import failover, transport
 from protoblend.site.client.failover import RetryPlan
 from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.timing import (
@@ -243,3 +244,24 @@ async def test_a_connection_that_keeps_refusing_is_replaced(cluster, create_clie
     node.fault = refuse_first_connection
     await create_client(urls=node.url).send_upload(uploads[0], timeout_seconds=20)
     assert len(node.client_ports) == 2
+
+
+async def test_site_opens_one_connection_at_a_time_after_a_handshake_has_timed_out(
+    cluster, create_client, attempts, monkeypatch
+):
+    """Two requests run, and each would otherwise be hedged on three connections."""
+    monkeypatch.setattr(transport, "CONNECT_TIMEOUT_SECONDS", 1.05)
+    monkeypatch.setattr(failover, "MIN_HEDGE_DELAY_SECONDS", 0.05)
+    monkeypatch.setattr(failover, "MIN_SECOND_HEDGE_DELAY_SECONDS", 0.05)
+    monkeypatch.setattr(failover, "HANDSHAKE_ALLOWANCE_SECONDS", 0)
+    monkeypatch.setattr(random, "uniform", min)
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        url = f"https://127.0.0.1:{silent_server.getsockname()[1]}"
+        client = create_client(urls=url, observer=attempts.append)
+        assert await client.schedule.probe_current_round(url) is None
+        calls = asyncio.gather(client.get_current_round(), client.fetch_blend())
+        await wait_until(lambda: len(attempts) >= 3)
+        calls.cancel()
+        await asyncio.gather(calls, return_exceptions=True)
+    for earlier, later in itertools.pairwise(attempts[:3]):
+        assert later.started_monotonic >= earlier.finished_monotonic
