@@ -52,7 +52,9 @@ class RetryPlan {
         bool is_timeout = response.code.ends_with("timeout"), is_limited = response.status == 429;
         bool should_stay = has_retry_here && now < overload_start_time + MAX_RETRY_HERE_SECONDS;
         bool has_next_node = std::ranges::any_of(ranking.rank_nodes(), [&](int node) {
-            return !states[node].is_tried && (!should_stay || ranking.is_connected(node));
+            bool is_blocked = states[node].retry_time > now && !get_options().is_previous_release;
+            return !states[node].is_tried &&
+                   (!should_stay || (ranking.is_connected(node) && !is_blocked));
         });
         if (is_shed(response) || !has_next_node)
             for (NodeState& other : states) other.is_tried = false;

@@ -114,7 +114,8 @@ class RetryPlan:
             and now < self._start_times.get("overload", now) + MAX_RETRY_HERE_SECONDS
         )
         if should_stay:
-            next_urls = list(filter(self._ranking.is_connected, next_urls))
+            connected_urls = filter(self._ranking.is_connected, next_urls)
+            next_urls = [url for url in connected_urls if self._retry_at.get(url, 0) <= now]
         if is_shed or not next_urls:
             # The next attempt goes to the best node again.
             self._tried_urls.clear()

@@ -9,6 +9,7 @@ import pytest
 
 from protoblend import ClusterUnavailableError
 from protoblend.protocol.errors import ErrorCode
+from protoblend.protocol.messages import RETRY_HERE_HEADER
 from protoblend.site.client import failover, transport
 from protoblend.site.client.failover import RetryPlan
 from protoblend.site.client.routing import NodeRanking
@@ -265,3 +266,17 @@ async def test_site_opens_one_connection_at_a_time_after_a_handshake_has_timed_o
         await asyncio.gather(calls, return_exceptions=True)
     for earlier, later in itertools.pairwise(attempts[:3]):
         assert later.started_monotonic >= earlier.finished_monotonic
+
+
+def test_second_refusal_of_a_hedged_upload_opens_no_connection_to_a_third_node():
+    urls = [f"https://node{index}" for index in range(3)]
+    ranking = NodeRanking(urls)
+    plan, headers = RetryPlan(ranking), {RETRY_HERE_HEADER: "1", "Retry-After": "2"}
+    for url in urls[:2]:
+        ranking.record_connection(url)
+        plan.record_start(url)
+    for url in urls[:2]:
+        attempt = SimpleNamespace(
+            node_url=url, status=503, headers=headers, body=b"", error=None, duration_seconds=1.5
+        )
+        assert plan.record_failure(attempt, is_sent=True) >= 2
