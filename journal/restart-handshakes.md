@@ -105,6 +105,6 @@ leaves the rest of that minute to the handshakes. `test_failover.py` asserts tha
 **A client that only polls cannot notice a paused node.** That node's kernel still acknowledges every packet, and a node that holds a poll sends nothing either. The bytes are the same until
 the poll's `wait` ends, and the paused node can send none. Only a request to another node differs, which is what a watch is. `test_recovery.py` asserts that each other node then serves the blend.
 
-**A pause soon after a restart is noticed late.** This bug is open, because a node could send more. A restarted node takes 5 to 25 s to its first blend, and is as silent as a
+**A pause soon after a restart is noticed late.** [Small fleets no longer have this bug](bugs/bug-pause-after-restart-is-noticed-late.md). In large ones it is open, because a node could send more. A restarted node takes 5 to 25 s to its first blend, and is as silent as a
 paused one. A site that left it within 4 s would so open a second connection in every restart. Only a sign of life on the waiting
 poll would tell the two apart, and aiohttp hides interim responses.

@@ -26,6 +26,7 @@ from tests.support.mock_cluster import (
     delay_responses,
     never_answer,
 )
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def refuse_with(code, retry_after_seconds):
@@ -280,3 +281,16 @@ def test_second_refusal_of_a_hedged_upload_opens_no_connection_to_a_third_node()
             node_url=url, status=503, headers=headers, body=b"", error=None, duration_seconds=1.5
         )
         assert plan.record_failure(attempt, is_sent=True) >= 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="retries_keep_a_narrow_link_saturated: after an hour of failures, a site still tries "
+    "all three nodes in each backoff of at most 15 s",
+)
+def test_site_slows_down_to_two_attempts_a_minute_while_every_node_refuses(monkeypatch):
+    """A cut-off node closes the connection after its 503, so each attempt is a handshake."""
+    delays = [delay for _, delay in fail_attempts(monkeypatch, 1500 * [(503, 0)])]
+    with check_promise():
+        assert sum(delays[-6:]) >= 180
