@@ -1,6 +1,6 @@
 # The time between two batches
 
-This replaces the spacing of [receipt-latency.md](receipt-latency.md) and [upload-path.md](upload-path.md). Their pacing stays.
+This replaces the spacing of [receipt-latency.md](receipt-latency.md) and [upload-path.md](upload-path.md). Their pacing stays. [overload.md](overload.md) replaces the limit on paced batches.
 
 ## The problem
 
