@@ -49,6 +49,15 @@ python -m benchmarks.fleet_load --sites 16000 --interval 75 --rounds 1 --start-f
     --fault restart --outage-seconds 15 --client 0.4.1
 ```
 
+| 20,000 sites, a node paused, `--interval 90` | 0.4.0 | Now |
+|---|---|---|
+| Close to blend: p50, p99, last, s | 5.5, 9.9, 39.7 | 4.4, 5.2, 5.2 |
+| Handshakes before its blend: any site, one of the last 10% | 0.06, 0.33 | 0.01, 0.02 |
+| Hedged requests for the open round; shed connections | 7,209; 4,452 | 65; 0 |
+| Uploads during the delivery, and their receipts' p99 | 17,058; 2.1 s | 222, all of busy sites; 4.1 s |
+
+The second handshake that a small fleet may now make after a restart was not measured.
+
 ## A saturated link: less traffic, but no recovery
 
 In a network namespace, `tc`'s token bucket limited the loopback to a number of packets a second, with a queue of about 4 s, from the moment of a restart. Sites and nodes shared it, as they did
