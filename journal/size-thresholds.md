@@ -25,5 +25,9 @@ that would depend on the scheduler. Each run prints what it crossed.
 that has an observable operand, the bursts included. Two were crossed by no run: the step of the search for references after manifests
 expire, and the limit of the sites that admission remembers during an overload. The latter has a unit test.
 
+Of 20 further cases of the matrix with `FAULT_LARGE_FLEET=1`, two missed their first blends before any restart, while they ran side by side
+on two cores: `3-nearly-full-leader` and `single_pass-kill-compute-segments-corrupt`. In both, the nodes' calls to each other timed out, and
+each passed alone. A lack of CPU time is the likely cause. No unscaled pair was run as a control.
+
 **Not scaled:** limits that change an answer, such as the cap on the receipts that are scanned after a restore, and the sizes of the
 reference set and of the cells, which are part of an algorithm version.
