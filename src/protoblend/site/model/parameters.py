@@ -82,9 +82,10 @@ class Parameters(NamedTuple):
     # The trust in a blend; see trust.py. A class with this support has half the weight. One peer
     # adds at most 32.
     half_weight_support: float = 1.0
-    # The constant terms of the log odds of a move's weight, up to the highest label and above it.
+    # The constant term of the log odds of a move's weight, up to the highest label.
     inner_log_odds: float = 0.41
-    fuller_log_odds: float = -4.13
+    # The constant factor of the margin by which a move above that label is shortened, in counts.
+    fuller_margin: float = 85.0
     # A count that the site has not labelled gets the full weight as the row's misfit without the
     # blend grows from the first to the second of these multiples of that with it. A curve from few
     # labels fits badly by chance, so both rise by the third at a label deficit of 1.

@@ -15,7 +15,6 @@ from protoblend.site.model.fit.labelled import BlendFit, SiteData
 from protoblend.site.model.fit.sample_statistics import SampleSet
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.state_fit import fit_state
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import ALL_CLASSES, ToySite, create_blend
 from tests.unit.site.model.test_whole_days import Room
 from tests.unit.site.model.test_wrong_counts import compute_mae, train_model
@@ -27,9 +26,10 @@ GOOD_FIT = BlendFit(2.0, 1.2, 1.0)
 
 
 def create_counts(median, misfit=1.0, row_count=1):
+    """A `median` above 5.5 is in the class beyond the site's own curve."""
     zeros = np.zeros(row_count)
-    medians, misfits = zeros + median, zeros + misfit
-    return CurveCounts(medians, zeros, zeros, zeros[:, None], zeros, misfits, np.rint(medians))
+    medians, misfits, posteriors = zeros + median, zeros + misfit, zeros[:, None] + (median > 5.5)
+    return CurveCounts(medians, zeros, zeros, posteriors, zeros, misfits, np.rint(medians))
 
 
 def move_median(local, shared, *, rows=(3.0, 3.0), blend_fit=POOR_FIT, misfit_ratio=1.0):
@@ -69,15 +69,11 @@ def test_counts_above_the_labels_need_evidence_from_the_rows():
     assert round(move_median(5.0, 10.0, misfit_ratio=2.0)) == 10
 
 
-def test_rows_at_the_highest_label_are_no_evidence_of_a_fuller_room():
-    assert move_median(5.0, 10.0, rows=(5.0, 5.0)) == 5
+@pytest.mark.parametrize("shared", [5.0, 10.0, 20.0])
+def test_rows_at_the_highest_label_do_not_show_a_fuller_room_whatever_the_blend_counts(shared):
+    assert move_median(5.0, max(shared, 10.0), rows=(5.0, shared)) == 5
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="high_peer_labels_raise_counts: such a blend looks like a fuller room",
-)
 def test_peers_that_double_their_labels_do_not_raise_the_error():
     room, counts = Room("motion", 0), np.arange(7).repeat(60)
     means = np.array([room.draw_rows([count] * 200).mean(axis=0) for count in range(11)])
@@ -86,8 +82,7 @@ def test_peers_that_double_their_labels_do_not_raise_the_error():
     model.add_unlabelled_rows(rows)
     own_error = compute_mae(model.predict(rows), counts)
     model.apply_blend(create_blend(room.encoder, means.repeat(2, axis=0), range(0, 21, 2)))
-    with check_promise():
-        assert compute_mae(model.predict(rows), counts) < own_error + 0.1
+    assert compute_mae(model.predict(rows), counts) < own_error + 0.1
 
 
 def test_better_fit_does_not_overrule_a_labelled_count():
@@ -152,12 +147,12 @@ def test_fit_that_reuses_the_curve_without_the_blend_gives_the_same_counts():
 
 def test_peers_in_a_larger_room_rarely_raise_the_counts_of_a_fully_labelled_one():
     shares = []
-    for log_odds in (Parameters().fuller_log_odds, 100.0):
+    for margin in (Parameters().fuller_margin, 0.0):
         counts = []
         for room in (Room("motion", index) for index in range(6)):
             means = np.array([room.draw_rows([count] * 200).mean(axis=0) for count in range(11)])
             labels = np.tile(np.arange(6), 4).repeat(10)
-            model = SiteModel(room.encoder, parameters=Parameters(fuller_log_odds=log_odds))
+            model = SiteModel(room.encoder, parameters=Parameters(fuller_margin=margin))
             model.add_samples(room.draw_rows(labels, 0.0), labels)
             model.apply_blend(create_blend(room.encoder, means, range(11)))
             rows = room.draw_rows(room.rng.integers(3, 6, size=40).repeat(16))
@@ -169,9 +164,9 @@ def test_peers_in_a_larger_room_rarely_raise_the_counts_of_a_fully_labelled_one(
 
 def test_rows_that_match_higher_classes_give_those_classes_the_full_weight():
     errors = []
-    for log_odds in (Parameters().fuller_log_odds, 100.0):
+    for margin in (Parameters().fuller_margin, 0.0):
         site, encoder = ToySite(), create_encoder(24)
-        model = SiteModel(encoder, parameters=Parameters(fuller_log_odds=log_odds))
+        model = SiteModel(encoder, parameters=Parameters(fuller_margin=margin))
         model.add_samples(*site.draw(60, ALL_CLASSES[:9]))
         model.add_unlabelled_rows(site.draw(3000)[0])
         model.apply_blend(create_blend(encoder, ToySite(seed=99).means))

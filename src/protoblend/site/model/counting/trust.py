@@ -1,7 +1,8 @@
 """How far a blend may move the count that a site's own samples give.
 
-The count moves from the curve without the blend toward the curve with it. The parts of the move
-within and above the site's labels each have a weight, which is a logistic function of the evidence.
+The count moves from the curve without the blend toward the curve with it. Within the site's labels,
+the move has a weight, which is a logistic function of the evidence. Above them, no sample checks the
+scale of the peers' labels, so the move stops short by a margin: the error that the blend may have.
 journal/blend-trust.md has the data to which the coefficients were fitted, and the effect of each.
 """
 
@@ -21,10 +22,6 @@ _CLASS_EDGES = np.arange(CLASS_COUNT + 1) - 0.5
 _MAX_LOG_MISFIT_RATIO, _MAX_MEAN_MOVE = 0.3, 1.5
 # The mean move of a site without unlabelled rows, in counts.
 _PRIOR_MEAN_MOVE = 0.43
-# In counts: a move above the labels is shortened by this, times the complement of its weight.
-_FULLER_THRESHOLD = 0.4
-# A row that matches a higher class of the blend counts as this many beyond the site's curve.
-_MATCHED_ROW_WEIGHT = 5.0
 # This many rows without a move are added to the occupied ones, so that a few decide little.
 _PRIOR_ROW_COUNT = 5
 
@@ -35,9 +32,9 @@ class BlendTrust(NamedTuple):
     # For each class.
     is_labelled: Booleans
     max_label: int
-    # The site's terms of the log odds of the weights, up to `max_label` and above it.
+    # The site's terms of the weight's log odds within the labels, and of the margin above them.
     inner_log_odds: float
-    fuller_log_odds: float
+    fuller_margin: float
     # See `Parameters.half_deficit_sample_count`.
     label_deficit: float
     parameters: Parameters
@@ -54,14 +51,18 @@ class BlendTrust(NamedTuple):
         sizes = np.log(np.abs(inner_medians - local.medians) + 0.3)
         inner_weights = _compute_logistic(self.inner_log_odds + 1.4 * sizes - 0.74 * levels)
         # The signal saturates, so the site's own curve rules out a fuller room only at low counts.
-        fuller_weights = _compute_logistic(self.fuller_log_odds + 3.1 * levels)
-        fuller_moves = fuller_weights * (end - edge) - (1 - fuller_weights) * _FULLER_THRESHOLD
-        medians = local.medians + inner_weights * (edge - start) + np.maximum(fuller_moves, 0)
+        # If the peers' labels have another scale, the error grows with the move.
+        margins = self.fuller_margin * np.exp(-2.12 * levels) * (1 + end - edge) ** 1.07
+        fuller_moves = np.maximum(end - edge - margins, 0)
+        medians = local.medians + inner_weights * (edge - start) + fuller_moves
         # A row that lies at a class of the blend, and far from the site's own curve, is that class.
         classes = np.rint(shared.medians).astype(np.int64)
         # Either curve fits by chance if it has few samples.
         deficits = self.label_deficit + 1 - np.diff(self.cumulative_weights)[classes]
-        matches = _compute_matches(local, shared, deficits, self.parameters)
+        ratios = local.misfits / (shared.misfits + 1e-300)
+        ratios -= self.parameters.chance_misfit_ratio * deficits
+        limits = self.parameters.min_misfit_ratio, self.parameters.max_misfit_ratio
+        matches = np.interp(ratios, limits, (0, 1))
         matches *= ~self.is_labelled[classes]
         return np.asarray(medians + matches * (shared.medians - medians))
 
@@ -82,45 +83,50 @@ def estimate_trust(
     """
     parameters, max_label = data.parameters, data.max_label
     log_bayes_factor, misfit, independence = blend_fit
-    log_odds = 1.93 * np.arcsinh(log_bayes_factor) - 1.19 * np.log(misfit + 0.3)
-    mean_move, fuller_evidence = _PRIOR_MEAN_MOVE, 0.0
+    sample_evidence, class_count = np.arcsinh(log_bayes_factor), len(np.unique(data.labels))
+    # Gaps between the labels can hide another scale of the peers' labels.
+    fuller_evidence = sample_evidence + 0.59 * class_count / (max_label + 1)
+    mean_move, log_ratio = _PRIOR_MEAN_MOVE, 0.0
     if len(data.unlabelled):
         log_ratio = np.log((local.misfits.sum() + 1e-300) / (shared.misfits.sum() + 1e-300))
-        log_odds += 3.6 * np.clip(log_ratio, -_MAX_LOG_MISFIT_RATIO, _MAX_LOG_MISFIT_RATIO)
+        log_ratio = np.clip(log_ratio, -_MAX_LOG_MISFIT_RATIO, _MAX_LOG_MISFIT_RATIO)
         # If the curves disagree through a whole day, a count between them usually beats the own.
         moves = _limit_medians(local, shared, max_label) - local.medians
         moves = moves[np.maximum(local.medians, shared.medians) > 0.5]
         mean_move = min(abs(moves.sum()) / (len(moves) + _PRIOR_ROW_COUNT), _MAX_MEAN_MOVE)
-        # Peers may have a larger room, so both curves must put rows above the labels. Adapting
-        # moves such rows onto the site's highest class. Rows at that class are no evidence.
-        unadapted = (local_curve.unadapted or local_curve).estimate_counts(data.unlabelled)
-        is_above = shared.medians > max_label + 0.5
-        # Where the true curve bends, such rows lie beside the site's curve instead of beyond it.
-        is_matched = _compute_matches(local, shared, data.label_deficit, parameters) == 1
-        own_share = unadapted.compute_occupied_share(
-            np.where(
-                is_matched & is_above, _MATCHED_ROW_WEIGHT, unadapted.unadapted_counts > max_label
-            )
-        )
-        shared_share = shared.compute_occupied_share(is_above)
-        fuller_evidence = 5.2 * own_share + 3.45 * shared_share
-    # The more counts a site has labelled, the likelier its highest label is the room's limit.
-    class_count = len(np.unique(data.labels))
-    # That matters only if the blend may overcount, which one that predicts the samples does not.
-    fuller_evidence += max(log_odds, 0) - 2.33 * np.log(class_count)
+        fuller_evidence += _compute_fuller_evidence(data, local_curve, local)
+        # Where the true curve bends, a fuller room lies beside the site's curve instead of beyond
+        # it. With few labels, any blend fits the rows better.
+        fuller_evidence += 25 * max(log_ratio, 0) * (1 - data.label_deficit)
+    log_odds = 1.93 * sample_evidence - 1.19 * np.log(misfit + 0.3) + 3.6 * log_ratio
     # `blend_fit` says less if the samples are correlated, or too few to show their noise.
-    repeat_count = len(data.labels) - class_count
-    inner_evidence = 2.7 * mean_move - 1.9 * autocorrelation - 1.94 / (1 + repeat_count)
+    repeat_deficit = 1 / (1 + len(data.labels) - class_count)
+    inner_evidence = 2.7 * mean_move - 1.9 * autocorrelation - 1.94 * repeat_deficit
+    # The variance of the blend's error: the part of `misfit` that sampling noise does not explain.
+    error = max(misfit - 1, 0) + repeat_deficit + 0.05
     weights = independence * peer_support / (peer_support + parameters.half_weight_support)
     return BlendTrust(
         np.append(0, weights.cumsum()),
         np.isin(np.arange(CLASS_COUNT), data.labels),
         max_label,
         float(parameters.inner_log_odds + log_odds + inner_evidence),
-        float(parameters.fuller_log_odds + 0.86 * log_odds + fuller_evidence),
+        float(parameters.fuller_margin * error**0.76 * np.exp(-fuller_evidence)),
         data.label_deficit,
         parameters,
     )
+
+
+def _compute_fuller_evidence(data: SiteData, curve: CurveFit, counts: CurveCounts) -> float:
+    """Return how clearly `counts`, by the site's own `curve`, exceed `data.max_label`.
+
+    The blend's counts are no evidence: they are also high if the peers' labels are.
+    """
+    top_share = counts.compute_occupied_share(counts.medians > data.max_label - 0.5)
+    beyond_share = counts.compute_occupied_share(counts.beyond_probabilities)
+    # Adapting moves the rows of a fuller room from beyond the curve onto its highest class.
+    unadapted = (curve.unadapted or curve).estimate_counts(data.unlabelled)
+    unadapted_share = unadapted.compute_occupied_share(unadapted.unadapted_counts > data.max_label)
+    return 4.04 * beyond_share + top_share * (1.22 + 4.51 * unadapted_share)
 
 
 def _limit_medians(local: CurveCounts, shared: CurveCounts, max_label: int) -> Floats:
@@ -130,13 +136,3 @@ def _limit_medians(local: CurveCounts, shared: CurveCounts, max_label: int) -> F
 
 def _compute_logistic(log_odds: Floats) -> Floats:
     return np.asarray((1 + np.tanh(log_odds / 2)) / 2)
-
-
-def _compute_matches(
-    local: CurveCounts, shared: CurveCounts, deficits: Floats | float, parameters: Parameters
-) -> Floats:
-    """Return, from 0 to 1, how clearly each row is nearer to the curve with the blend."""
-    ratios = local.misfits / (shared.misfits + 1e-300)
-    ratios -= parameters.chance_misfit_ratio * deficits
-    limits = parameters.min_misfit_ratio, parameters.max_misfit_ratio
-    return np.asarray(np.interp(ratios, limits, (0, 1)))
