@@ -247,6 +247,59 @@ From the tables of Accuracy, against those of 0.4.0. The mask and the curve belo
 
 So on whole recorded days the rule is no better than the second. It is better on the other arrangements of the recordings, and on generated fleets.
 
+## The fourth rule
+
+The third rule [followed peers with too high labels](bugs/bug-high-peer-labels-raise-counts.md). Its weight above the labels grew with the share of the rows that the *blend* put there, and with fewer labelled counts. Both are
+largest exactly where the blend cannot be checked. The fourth rule replaces that weight by a margin, and keeps the rule within the labels.
+
+**Data.** Each recorded site got blends from its own room, from the other room, and from peers that doubled their labels. Constants were fitted by CMA-ES on the small room, on one set of seeds of `motion` and `latent`, and on a
+generator of bent curves with white noise. The objective was the relative gain, with a penalty on each group's harm above 5% (8% with doubled labels, 12% with 3 labels). The medium room and other seeds were not fitted, but I saw
+them while choosing terms. `multipath` served only the last choices. The earlier rules had been fitted to both rooms.
+
+Cells are the harmed share in percent, and the mean gain, on data that the fourth rule was not fitted to. All rules use today's curves. `top` stays at its highest label, and `full` is far fuller than its labels.
+
+| Group | Sites | Second rule | Third rule | Margins for both parts | **A margin above the labels** |
+|---|---|---|---|---|---|
+| Medium room, doubled labels, 3 labels | 198 | 20 / 0.14 | 31 / -0.09 | 14 / 0.08 | 13 / 0.07 |
+| The same, from 10 labels on | 480 | 11 / 0.01 | 10 / -0.01 | 10 / -0.01 | 12 / -0.01 |
+| Medium room, same room's peers, 3 labels | 198 | 13 / 0.17 | 10 / 0.20 | 4 / 0.16 | 9 / 0.15 |
+| Medium room, `top` | 318 | 29 / -0.22 | 10 / -0.10 | 4 / -0.03 | 4 / -0.05 |
+| Medium room, `full` | 222 | 0 / 1.56 | 0 / 1.60 | 0 / 1.41 | 0 / 1.49 |
+| `motion`, `standard` and its sizes | 158 | 1 / 0.09 | 2 / 0.19 | 4 / 0.07 | 2 / 0.13 |
+| `motion`, few samples | 160 | 4 / 0.10 | 8 / 0.15 | 6 / 0.07 | 6 / 0.13 |
+| `motion`, drift and a constructed like blend | 115 | 11 / 0.04 | 38 / -0.03 | 35 / -0.01 | 34 / -0.02 |
+| `multipath`, few samples | 320 | 1 / 0.04 | 1 / 0.11 | 1 / 0.07 | 1 / 0.09 |
+| `multipath`, low labels | 48 | 0 / 1.77 | 0 / 2.60 | 0 / 2.89 | 0 / 2.93 |
+| `multipath`, whole days, doubled labels | 48 | 17 / 0.04 | 17 / 0.16 | 15 / 0.05 | 15 / 0.03 |
+
+So the rule removes most large losses, and gives up a part of the third rule's gain with few labels. With doubled labels and 3 of its own, a site lost over 0.5 in 16% of the cases, and now in 2%.
+
+What failed:
+
+- **A posterior over the scale of the peers' labels.** I compared the calibration's evidence for the blend with that for the blend at half and at twice its labels. It told doubled labels from correct ones with an area under the
+  ROC curve of 0.44 to 0.68 in the small room, and the slope of the site's means against the blend's reached 0.71. The first person causes most of the signal, so the samples hardly show the scale.
+- **A logistic model of each step between two counts.** The absolute error is a sum over those steps, so this is the natural model. It kept under half of the gain of `full`, and harmed 22% to 35% of `top`.
+- **Margins for both parts.** Within the labels, the margin was `0.28 (1 + a)^0.75 V^0.42 exp(-1.51 asinh(B) - 2.16 (1 - f) max(ln(M), 0))`, in the symbols of [the
+  reference](../docs/algorithm-reference.md#trust-and-status). That needs five fewer constants, but gains less on `motion`, and harmed 5 of 160 `multipath` sites with correlated rows, against 2.
+- **Fitting to the drifting `motion` sites too.** Their blend predicts the samples, and then drift makes it worse than the site's own curve. A term for the drift got a coefficient near 0. The fit removed most of the Bayes
+  factor instead, which lowered their harm to 24%, but cost a quarter of the gain on `latent` and failed three tests of a blend that is right. This regression against the second rule stays open.
+- **A limit on the move** beside the margin changed the objective by under 0.1 of about 4.
+
+In a fit before the last, the objective was 5.69. It was 5.44 without the margin's growth with the move, 5.56 without the share of labelled counts, and 5.26 if the shares at and beyond the highest label were added instead of multiplied.
+Repeated fits gave coefficients that differ by up to a factor of two at equal objectives, so their digits mean little.
+
+No constant was set to pass a test, but tests did steer the design. A first fit failed eight tests of a clear signal. I then added the generator of bent curves, the rows' misfit ratio, and the error `V` in place of the whole misfit,
+and fitted again. Tests also spoke against the third and fourth attempts above.
+
+**Result** on the recorded days of [Accuracy](../docs/accuracy.md#harm-and-the-status-ok), which chose nothing. Cells are the harmed share and the mean error, for 0.4.0, the third rule and the fourth.
+
+| Peers | 3 labels | 10 | 30 | 100 | `low` |
+|---|---|---|---|---|---|
+| Same room | 4 / 1.58, 3 / 1.63, 3 / 1.66 | 3 / 1.28, 6 / 1.31, 5 / 1.30 | 3 / 1.11, 1 / 1.12, 2 / 1.12 | 0 / 0.88 in all | 3 / 1.97, 3 / 1.92, 3 / 1.96 |
+| Other room | 8 / 1.65, 13 / 1.70, 7 / 1.69 | 7 / 1.31, 9 / 1.36, 9 / 1.35 | 7 / 1.13, 7 / 1.18, 5 / 1.17 | 7 / 0.92, 3 / 0.92, 1 / 0.89 | 5 / 2.02, 4 / 2.14, 5 / 2.18 |
+
+The worst harm fell, but the five mean errors that the third rule raised are still 0.04 to 0.16 above those of 0.4.0, and one line still misses the 8%. The mean loss of links that stay at a highest label of 1 or 2 is 0.05 to 0.09 on four
+seeds, against 0.04 to 0.06 with the third rule. The table of generated fleets was not measured again.
 ## Still open
 
 - `benchmarks.accuracy.regression` failed on `latent` with the second rule. Most of that gap exists without a blend: 0.512 against 0.490 for `standard`. Of eight constants, only the session effects

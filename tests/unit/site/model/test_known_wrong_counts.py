@@ -49,6 +49,19 @@ def test_blend_does_not_overcount_a_drifted_room_at_its_highest_label():
         assert compute_mae(model.estimate_counts(rows).counts, counts) <= alone_mae + HARM_THRESHOLD
 
 
+@expect_failure("fitting_blend_harms_drifted_site")
+def test_blend_that_predicts_the_samples_does_not_harm_a_drifted_site():
+    room, labels = Room("motion", 2), np.arange(7).repeat(2)
+    counts = np.random.default_rng(2).integers(0, 7, 30).repeat(12)
+    means = np.array([room.draw_rows([count] * 200, 0.0).mean(axis=0) for count in range(11)])
+    model, rows = train_model(room.draw_rows(labels, 0.0), labels), room.draw_rows(counts)
+    model.add_unlabelled_rows(rows)
+    alone_mae = compute_mae(model.predict(rows), counts)
+    model.apply_blend(create_blend(room.encoder, means, range(11)))
+    with check_promise():
+        assert compute_mae(model.predict(rows), counts) <= alone_mae + HARM_THRESHOLD
+
+
 @expect_failure("ok_counts_are_far_off")
 def test_one_percent_of_the_ok_counts_are_far_off_in_a_room_that_is_fuller_than_its_labels():
     room = Room("motion", 46)

@@ -1,8 +1,8 @@
 """How far a blend may move the count that a site's own samples give.
 
 The count moves from the curve without the blend toward the curve with it. Within the site's labels,
-the move has a weight, which is a logistic function of the evidence. Above them, no sample checks the
-scale of the peers' labels, so the move stops short by a margin: the error that the blend may have.
+the move has a weight, which is a logistic function of the evidence. Above them, no sample checks
+the scale of the peers' labels, so the move stops short by a margin: the blend's possible error.
 journal/blend-trust.md has the data to which the coefficients were fitted, and the effect of each.
 """
 
