@@ -18,7 +18,7 @@ A step starts handshakes for 10 ms. Between two steps, the process serves its op
 | Rule | Replaces |
 |---|---|
 | A connection that has waited for 0.2 s is deferred. At most four are deferred between two handshakes | Limits of 32 handshakes, 1,024 rejections and 40 ms for an iteration, and an exchange of messages every 8 ms |
-| The queue keeps as many as the process has served in about 5 s, and sheds the oldest of the rest after 1 s | Reservations, their lag, a wait that grew with the overload, and spare descriptors |
+| The queue keeps as many as the process can serve in 5 s, and sheds the oldest of the rest after 1 s | Reservations, their lag, a wait that grew with the overload, and spare descriptors |
 | The newest goes first, unless the oldest has waited for 4.5 to 7.5 s | A heap of random due times |
 | While the open connections have a backlog, the next step waits for 90 ms | The delays of a delivery and of a flood |
 | The backlog is short while the node sheds | The overload's measured duration |
@@ -59,6 +59,9 @@ These were not measured by themselves:
 that a kernel with a lower priority than the front ends would produce blends only as fast as they can serve the consequences. With the kernel's niceness at 9 instead of 1, and 200,000 sites on three nodes of
 2 cores, the front ends still lagged, and the kernel got 0.3 to 0.6 cores. The p99 was 60 s at the first close and 28 s at the second, against 24 s at a first close with niceness 1. After a restart, the tiles
 ended at 45 s, and the last blend came at 94 s. One run each, with rounds of 200 or 220 s.
+
+**Keeping as many as were served in the last 5 s.** That underestimates the capacity when an overload begins, so a burst of 1,044 connections lost some after 1 s. The rate is now measured only
+while connections wait.
 
 **Cheaper handshakes.** With warm caches, the server's side takes 330 microseconds: 11 to accept, 14 to wrap the socket, and the rest in OpenSSL. Without the middlebox messages, the server's cipher preference
 or TLS 1.2, it stays within 6%. Resumption would save only the signature, and Python cannot keep ticket keys across a restart. The TLS library and the groups remain the host's choice.

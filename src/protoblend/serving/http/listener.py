@@ -223,7 +223,7 @@ class Listener:
                 self._shed_connection(connection)
             elif (delay_seconds := delay_milliseconds / 1000) > _DEFERRAL_DELAY_SECONDS:
                 self._counts["deferred"] += 1
-                self._queue.add_connection(connection, time.monotonic() - delay_seconds)
+                self._queue.add_connection(connection, time.monotonic(), delay_seconds)
             else:
                 return connection
         return None

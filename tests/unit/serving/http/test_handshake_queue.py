@@ -24,7 +24,7 @@ def simulate_recovery(client_count, timeout_seconds, max_backoff_seconds):
     while arrivals or queue:
         now += 1 / RATE
         while arrivals and arrivals[0] <= now:
-            queue.add_connection((time := heapq.heappop(arrivals),), time)
+            queue.add_connection((time := heapq.heappop(arrivals),), now, now - time)
         while connection := queue.take_excess_connection(now):
             retry(*connection, now)
         while queue:
@@ -52,16 +52,16 @@ def test_clients_with_short_timeouts_waste_few_handshakes(timeout_seconds, max_b
 
 
 @pytest.mark.parametrize(
-    ("handshake_count", "seconds", "expected_count"),
-    [(0, 1, 0), (0, 1.1, 68), (60, 1.1, 40), (100, 60, 0)],
+    ("handshake_seconds", "age_seconds", "expected_count"),
+    [(0.04, 60, 0), (0.0625, 1.1, 20), (0.0625, 0.5, 0), (1, 1.1, 68)],
 )
-def test_the_oldest_connections_beyond_the_capacity_are_shed(
-    handshake_count, seconds, expected_count
+def test_the_oldest_connections_beyond_five_seconds_of_work_are_shed(
+    handshake_seconds, age_seconds, expected_count
 ):
+    """The first handshake already measures the rate, so a burst within the capacity loses none."""
     queue = HandshakeQueue()
-    for _ in range(handshake_count):
-        queue.count_handshake(0)
     for index in range(100):
-        queue.add_connection(index, 0)
-    shed_indexes = iter(lambda: queue.take_excess_connection(seconds), None)
+        queue.add_connection(index, 0, age_seconds)
+    queue.count_handshake(handshake_seconds)
+    shed_indexes = iter(lambda: queue.take_excess_connection(handshake_seconds), None)
     assert list(shed_indexes) == list(range(expected_count))

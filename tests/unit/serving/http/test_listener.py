@@ -103,7 +103,7 @@ async def test_under_overload_the_newest_connections_get_their_handshakes_first(
 async def test_connections_beyond_the_capacity_are_shed_after_a_second(connect_clients):
     """The SDK recognizes overload by that delay, and then opens no second connection."""
     start_time = time.monotonic()
-    clients, accepted = connect_clients(100, handshake_seconds=0.03)
+    clients, accepted = connect_clients(100, handshake_seconds=0.1)
 
     def wait_for_reset():
         with pytest.raises(ConnectionResetError):
