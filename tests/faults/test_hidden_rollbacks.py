@@ -285,6 +285,34 @@ async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluste
         check_receipt(config, tokens["bus"], receipt, name)
 
 
+@pytest.mark.fault_matrix
+async def test_a_node_loads_no_checkpoint_of_an_undone_history(create_cluster):
+    """Both the etcd member and the disk of node3 have one above the majority's last index."""
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    copy, last_index = await apply_entries_without_node1(cluster)
+    await cluster.admin.change_sites(["tram"])
+    async with open_etcd_client(cluster, "node3") as etcd:
+        log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 1)
+
+        async def has_checkpoint():
+            return (await log.get_checkpoint()).log_index > last_index
+
+        await wait_until(has_checkpoint)
+    async with cluster.pause_nodes("node3"):
+        await cluster.kill_nodes("node2")
+        await cluster.damage_disk("node2", "device-rollback", copy)
+        cluster.start_nodes("node2", "node1")
+        await cluster.wait_until_ready("node2", "node1")
+        (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
+    for name in cluster.names:
+        check_receipt(config, tokens["bus"], receipt, name)
+    await cluster.kill_nodes("node3")
+    cluster.start_nodes("node3")
+    await cluster.wait_until_ready()
+    check_receipt(config, tokens["bus"], receipt, "node3")
+
+
 async def append_raft_entries(cluster, entry_count, size_bytes):
     """The deletion of an absent key makes no revision, so the commit log stays the same."""
     node = cluster.local.cluster.get_node("node1")

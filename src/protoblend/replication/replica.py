@@ -97,6 +97,13 @@ class Replica:
         except OSError as error:
             raise self.disk.create_read_error(error.strerror) from None
 
+    async def delete_checkpoints_after(self, index: int) -> None:
+        """Raises like `call_store`."""
+        for number in await self.call_store("checkpoint", SegmentStore.list_numbers, "checkpoint"):
+            if number > index:
+                key = SegmentKey("checkpoint", number)
+                await self.call_store("checkpoint", SegmentStore.delete_segment, key)
+
     async def find_checkpoint(self, after_index: int) -> StoredCheckpoint | None:
         """Return the newest intact checkpoint above `after_index`, if this disk is trusted."""
         if self._get_disk_id() is None:

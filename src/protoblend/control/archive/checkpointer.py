@@ -108,13 +108,14 @@ class Checkpointer:
     async def _seal_round(self, round_number: int) -> None:
         if round_number not in self._follower.state.unsealed_rounds:
             return
-        chunks = iterate_manifest_chunks(await self._archive.get_stored_manifest(round_number))
         state = self._follower.state
+        chunks = iterate_manifest_chunks(await self._archive.get_stored_manifest(round_number))
         epoch = state.membership.epoch
         key = SegmentKey("manifest", round_number)
         digest, base = await write_compressed_payload(
             self._replicator, key, chunks, state, _choose_manifest_base(state, round_number)
         )
+        await self._follower.verify_history(state)
         await self._follower.submit_or_raise(
             SealRound(round=round_number, epoch=epoch, manifest_digest=digest, base=base)
         )
@@ -135,12 +136,13 @@ class Checkpointer:
         previous = await log.get_checkpoint()
         if previous is None or self._follower.applied_index <= previous.log_index:
             return
-        membership = self._follower.state.membership
-        await self._replicator.retry_refused_checkpoint(previous.log_index, membership)
-        epoch = self._follower.state.membership.epoch
-        (index, digest), base = await self._store_state(
-            _choose_checkpoint_base(self._follower.state)
-        )
+        state = self._follower.state
+        await self._replicator.retry_refused_checkpoint(previous.log_index, state.membership)
+        # After a pause, `state` may be of an undone history. No other disk or log may get it.
+        await self._follower.verify_history(state)
+        epoch = state.membership.epoch
+        (index, digest), base = await self._store_state(_choose_checkpoint_base(state))
+        await self._follower.verify_history(state)
         await self._follower.submit_or_raise(
             RecordCheckpoint(
                 log_index=index,

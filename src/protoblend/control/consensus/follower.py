@@ -23,7 +23,7 @@ from protoblend.control.log.interface import (
     CompactedError,
     LogPage,
 )
-from protoblend.control.log.record.entries import advance_digest
+from protoblend.control.log.record.entries import advance_digest, uses_record
 from protoblend.control.state.commands import (
     Command,
     CommitReceipts,
@@ -143,6 +143,8 @@ class LogFollower:
         self._is_catching_up = False
         # Set once an entry has raised. It may be partly applied, so the state is not used again.
         self._apply_failure: str | None = None
+        # Set from a contradiction until the next state is loaded.
+        self._has_undone_checkpoints = False
         self._apply_lock = asyncio.Lock()
         # Held while a checkpoint loads, so that no two copies of a large state do.
         self._load_lock = asyncio.Lock()
@@ -217,6 +219,12 @@ class LogFollower:
     async def confirm_state(self) -> bool:
         """Return whether the state has every entry that was published before this call."""
         return await self._published_read.run()
+
+    async def verify_history(self, state: ClusterState) -> None:
+        """Raise `UnavailableError` unless `state` is in use, and a majority has its history."""
+        needs_read = self.record_log is not None and uses_record(state)
+        if (needs_read and not await self.confirm_state()) or state is not self.current_state:
+            raise UnavailableError("no majority of aggregators confirmed this node's state")
 
     async def apply_entries(self, index: int) -> int:
         """Answer the announcement of `index` with `applied_index`, once that is no lower."""
@@ -397,6 +405,7 @@ class LogFollower:
                 logger.error("%s; reloading the state", error)
                 async with self._apply_lock:
                     self.current_state, self.applied_index = None, 0
+                    self._has_undone_checkpoints = True
                     if self.record_log is not None:
                         self.record_log.contradiction = None
                     for listener in self.discard_listeners:
@@ -469,6 +478,8 @@ class LogFollower:
 
     async def _load_checkpoint(self, start_index: int) -> None:
         """`start_index` was `applied_index` before the read that found the log compacted."""
+        if self._has_undone_checkpoints:
+            return await self._load_majority_checkpoint()
         request = spawn_task(self.log.get_checkpoint())
         if self.current_state is None and (found := await self._find_checkpoint_before(request)):
             await self._load_stored_checkpoint(found)
@@ -495,6 +506,21 @@ class LogFollower:
             if (found := await self._replicator.replica.find_checkpoint(after_index)) is None:
                 raise
             await self._load_stored_checkpoint(found)
+
+    async def _load_majority_checkpoint(self) -> None:
+        """Load etcd's checkpoint, and delete the later ones, which a restart would prefer.
+
+        No answer of a shorter history can contradict a state that was loaded from one of those.
+        """
+        if (checkpoint := await self.log.get_checkpoint()) is None:
+            raise _UninitializedError("the cluster is not initialized")
+        state = await self._read_checkpoint(checkpoint)
+        try:
+            await self._replicator.replica.delete_checkpoints_after(checkpoint.log_index)
+        except (OSError, UnavailableError) as error:
+            logger.error("cannot delete the checkpoints of the undone history: %s", error)
+        self._has_undone_checkpoints = False
+        self._replace_state(checkpoint.log_index, state)
 
     async def _find_checkpoint_before(
         self, request: asyncio.Task[Checkpoint | None]

@@ -87,7 +87,8 @@ class RecordLog:
         self.level_4 = Level4Log(own_address.name, client, etcd_log, list_aggregators)
         # Whether the record decides the entries after the reader's state.
         self.is_active = False
-        # The number of entries that etcd has placed where the record has another one.
+        # The number of entries that etcd has placed where the record has another one, plus
+        # the number of contradictions.
         self.conflict_count = 0
         # The checkpoint that a voter named at the last `CompactedError` of a read.
         self.offered_checkpoint: Checkpoint | None = None
@@ -274,6 +275,7 @@ class RecordLog:
             index = record.confirmed_index
             record.replace_chain(Chain(NULL_POSITION))
             self.is_active = False
+            self.conflict_count += 1
             self.contradiction = f"a majority has other entries up to log index {index}"
             raise ContradictionError(self.contradiction)
         if not record.voters:

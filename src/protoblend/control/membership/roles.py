@@ -325,6 +325,7 @@ class AggregatorRole(Role):
             self._comparator,
             self._ignores_leader,
         )
+        follower.discard_listeners.append(self._supervisor.distrust_member)
         self._monitor = MemberMonitor(members, log, checkpointer)
         self._etcd, self._record_log = etcd, log
         self._wal_rotator: WalRotator | None = None

@@ -133,6 +133,10 @@ class Supervisor:
         if self._process is not None:
             self._process.kill()
 
+    def distrust_member(self) -> None:
+        """Stop using the member until the next comparison, because it may hold undone entries."""
+        self.is_member_verified = False
+
     async def record_cluster_version(self) -> None:
         """After a full outage, no member can be asked before the first one starts."""
         self._recorder.etcd_cluster_version = await self._members.get_cluster_version()

@@ -1,6 +1,7 @@
 """Followers on the commit record, with real files. etcd is a list, and the network is calls."""
 
 import asyncio
+import contextlib
 import errno
 import os
 from unittest.mock import AsyncMock, Mock, patch
@@ -8,11 +9,13 @@ from unittest.mock import AsyncMock, Mock, patch
 import msgspec
 import pytest
 
+from protoblend.control.archive.checkpointer import Checkpointer
+from protoblend.control.archive.payload_writer import write_local_payload
 from protoblend.control.archive.record_writer import RecordWriter
 from protoblend.control.consensus import record_log
 from protoblend.control.consensus.follower import LogFollower
-from protoblend.control.consensus.record_log import RecordLog
-from protoblend.control.log.interface import LogPage
+from protoblend.control.consensus.record_log import ContradictionError, RecordLog
+from protoblend.control.log.interface import Checkpoint, LogPage
 from protoblend.control.log.record.chain import Chain, Position
 from protoblend.control.log.record.files import RecordFiles
 from protoblend.control.state import commands
@@ -23,7 +26,7 @@ from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.replication.voters import Membership, Voter
 from protoblend.runtime.tasks import run_periodically
-from protoblend.storage.segments import SegmentStore
+from protoblend.storage.segments import SegmentKey, SegmentStore
 from tests.support.cluster import wait_until
 from tests.support.replicas import create_replica
 from tests.support.scripted import MemoryLog
@@ -84,6 +87,12 @@ class Network:
         }[method]
         body = msgspec.msgpack.encode(await answer(request))
         return msgspec.msgpack.decode(body, type=response_type)
+
+    def roll_back_majority(self):
+        """The devices of a and b are rolled back, and confirm another history of one entry."""
+        for name in "ab":
+            (record := self.followers[name].log.record).replace_chain(Chain(Position(1, b"other")))
+            record.set_applied(Position(1, b"other"), "abc")
 
     def fail_writes(self, names):
         for name in names:
@@ -217,10 +226,7 @@ async def test_a_contradicted_state_is_discarded_whichever_call_finds_that(creat
     await network.followers["a"].submit(create_close())
     await network.followers["a"].submit(create_plain_command())
     await network.read_round("c")
-    # The other devices are rolled back, and confirm a shorter history.
-    for name in "ab":
-        (record := network.followers[name].log.record).replace_chain(Chain(Position(1, b"other")))
-        record.set_applied(Position(1, b"other"), "abc")
+    network.roll_back_majority()
     stale._load_checkpoint = AsyncMock(side_effect=UnavailableError("no checkpoint"))
     if finder == "read":
         assert not await stale.confirm_state()
@@ -232,6 +238,51 @@ async def test_a_contradicted_state_is_discarded_whichever_call_finds_that(creat
     with pytest.raises(UnavailableError, match="no checkpoint"):
         await stale.read_to_head()
     assert (stale.current_state, stale.log.contradiction) == (None, None)
+
+
+@pytest.mark.parametrize("is_etcd_running", [True, False])
+async def test_a_contradicted_node_loads_no_checkpoint_of_its_disk(create_network, is_etcd_running):
+    network = await create_network()
+    stale, replica = network.followers["c"], network.writers["c"]._replica
+    initial_payload = encode_state(stale.state)
+    for _ in range(2):
+        await stale.submit(create_plain_command())
+    for index, payload in ((0, initial_payload), (2, encode_state(stale.state))):
+        await write_local_payload(replica, SegmentKey("checkpoint", index), [payload])
+    network.roll_back_majority()
+    stale._replicator = Mock(replica=replica, read_payload=AsyncMock(return_value=initial_payload))
+    answer = Checkpoint(0, b"") if is_etcd_running else UnavailableError("etcd is down")
+    network.etcd.get_checkpoint = AsyncMock(side_effect=[answer])
+    assert not await stale.confirm_state()
+    stale._apply_pages = AsyncMock(side_effect=[ContradictionError("undone"), None])
+    with contextlib.suppress(UnavailableError):
+        await stale.read_to_head()
+    assert (stale.applied_index, stale.current_state is not None) == (0, is_etcd_running)
+    # The supervisor compares the etcd member when this count changes.
+    assert stale.log.conflict_count == 1
+    if is_etcd_running:
+        assert replica.store.list_numbers("checkpoint") == [0]
+
+
+@pytest.mark.parametrize("is_during_write", [False, True])
+async def test_a_checkpoint_of_an_undone_history_is_not_proposed(create_network, is_during_write):
+    network = await create_network()
+    stale = network.followers["c"]
+    for _ in range(2):
+        await stale.submit(create_plain_command())
+    network.etcd.get_checkpoint = AsyncMock(return_value=Checkpoint(0, b""))
+    stale.log.append = AsyncMock(side_effect=UnavailableError("proposed"))
+
+    async def write_payload(key, chunks, membership):
+        network.roll_back_majority()
+        return b"digest"
+
+    replicator = AsyncMock(write_payload=AsyncMock(side_effect=write_payload))
+    if not is_during_write:
+        network.roll_back_majority()
+    with pytest.raises(UnavailableError, match="confirmed this node's state"):
+        await Checkpointer(stale, replicator, Mock(), lambda: True).write_checkpoint()
+    assert replicator.write_payload.await_count == is_during_write
 
 
 async def test_three_histories_with_one_vote_each_end_as_one(create_network):
