@@ -271,3 +271,22 @@ async def test_a_stall_of_the_log_refuses_no_upload(script, monkeypatch):
         if not script.writes.empty():
             await script.finish_write()
     assert script.results == {}
+
+
+async def test_a_slow_link_is_no_overload_once_the_window_has_grown(script, monkeypatch):
+    """Each write takes 0.8 s, at a rate of about five minimal windows in that time."""
+    monkeypatch.setattr(batcher, "time", clock := Clock())
+    payloads = [index.to_bytes(2) * (MIN_WINDOW_SIZE_BYTES // 16) for index in range(500)]
+    writes_by_end_step = {}
+    for step, payload in enumerate(payloads):
+        clock.seconds += 0.02
+        script.add_upload(payload, f"site-{step}")
+        for future in writes_by_end_step.pop(step, ()):
+            future.set_result(None)
+        for _ in range(3):
+            await run_ready_tasks()
+        while not script.writes.empty():
+            writes_by_end_step.setdefault(step + 40, []).append(script.writes.get_nowait()[1])
+        while not script.appends.empty():
+            await script.finish_append()
+    assert {script.results.get(payload) for payload in payloads[200:400]} == {UploadOutcome.CREATED}
