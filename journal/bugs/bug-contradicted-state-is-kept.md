@@ -5,5 +5,5 @@
 - **Cause:** any call to the log could find the contradiction, and emptied the node's chain. But only the follower's loop discarded the state, and the other callers ignored the error. The next call then started the chain again at the void state's position, where no answer of a shorter history could contradict it.
 - **Fix:** the log keeps the contradiction, and refuses every call until the follower has discarded the state.
 - **Still open:** if a voter has not yet learned that the new entry is confirmed, its answer equals that of a voter whose entry has lost. A read on the returning node can then miss that receipt. Both histories have had a majority, which is [the limit of such a rollback](../disk-guard.md#what-it-cannot-see).
-- **Also open:** the test still failed in 2 of 67 runs. In the one with detailed logs, the returning node reloaded states at indexes of the undone history, again and again. The others' history was shorter, so its reads completed. It probably took checkpoints of that history from its own etcd member or disk. A contradicted node would have to distrust both, and rejoin. That was not built.
+- **A second cause** was [a checkpoint of the undone history](bug-undone-checkpoint-is-loaded.md).
 - **Test:** `test_a_contradicted_state_is_discarded_whichever_call_finds_that` in `tests/unit/control/consensus/test_record_log.py`. `tests/unit/control/log/record/test_rolled_back_vote.py` has the expected failure.
