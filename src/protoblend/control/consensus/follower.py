@@ -479,7 +479,8 @@ class LogFollower:
     async def _load_checkpoint(self, start_index: int) -> None:
         """`start_index` was `applied_index` before the read that found the log compacted."""
         if self._has_undone_checkpoints:
-            return await self._load_majority_checkpoint()
+            await self._load_majority_checkpoint()
+            return
         request = spawn_task(self.log.get_checkpoint())
         if self.current_state is None and (found := await self._find_checkpoint_before(request)):
             await self._load_stored_checkpoint(found)
