@@ -58,7 +58,27 @@ The three figures are of sites with 66 labels, with 9 labels of 0 to 2, and with
 |---|---|---|---|---|
 | Withhold the prototypes | 1.45, 3.81, no count | 1.43, 3.70, no count | 1.36, 3.60, no count | Exact in the unlabelled mean |
 | Publish them | 1.46, 1.75, 1.48 | 1.45, 1.78, 1.57 | 1.39, 1.94, 2.01 | Exact in both |
-| **Round down to a power of two** | 1.47, 1.77, 1.57 | 1.45, 1.80, 4.51 | 1.39, 1.99, 2.51 | Known within a factor of 2 |
+| Round down to a power of two | 1.47, 1.77, 1.57 | 1.45, 1.80, 4.51 | 1.39, 1.99, 2.51 | Known within a factor of 2 |
 
-The grid is public, so that like sensors stay alike. A site ignores its constant features, but an encoder that is not invertible mixes the rounding error into the live ones.
-Sites without labels then count worse than a constant would. So only invertible encoders round, and the others still withhold.
+The third option was built, and [withdrawn](bugs/bug-changed-setting-empties-blend.md). Its simulation had only sites of one release whose settings never changed.
+Each site decides alone which columns to round, and a site that decides otherwise than its peers is hundreds of standard deviations away from them.
+So a decision of that kind may choose whether a class is published, but must not change its values.
+
+Now `find_setting_columns` only takes settings out of the hold test, and every value is published as in 0.4.0, with any encoder.
+
+| A setting | Reason |
+|---|---|
+| Has one value in all published samples | A hold in some classes, or in some blocks, stays a hold |
+| Has that value in 90% of the unlabelled rows | A sensor that stalled only while it was labelled is recognized. A changed setting returns to the hold test, where a few constant columns do no harm |
+| Needs another column that separates the classes: `n ln(total / residual squares) > 14 + 2 classes` | A stalled sensor beside a column of noise is withheld. The limit is strict, because each upload repeats the test |
+
+Cells are the mean error in people of one site among 8 labelled peers, with the same columns and 5 seeds. It has 66 labels, 9 labels of 0 to 2, or none.
+
+| Release | Identity encoder | 16 of 32 dimensions | Identity, no unlabelled rows |
+|---|---|---|---|
+| 0.4.0 | 0.56, 1.92, 0.56 | 0.61, 1.80, 0.58 | 0.54, 1.96, 2.67 |
+| Settings leave the hold test | 0.55, 0.91, 0.56 | 0.61, 1.45, 0.58 | 0.55, 1.60, 2.63 |
+
+Nine labels did not separate the classes in any seed, so that site published no prototype, and still got its blend.
+The cost is that of 0.4.0: a sensor that has always been stalled shows its measurement in the unlabelled mean, and in its prototypes if a live column follows the count.
+Withholding that mean would leave sensors with settings and no labels without peers.

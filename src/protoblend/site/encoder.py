@@ -187,10 +187,6 @@ class Encoder:
         return read_archive(path, _FORMAT_NAME, cls.from_arrays)
 
 
-def is_invertible(encoder: FeatureEncoder) -> bool:
-    return isinstance(encoder, Encoder) and encoder.decoding_weights is not None
-
-
 def create_encoder(
     feature_count: int, dimension: int | None = None, seed: int = 0, *, trains_locally: bool = False
 ) -> Encoder:

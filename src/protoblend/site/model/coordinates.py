@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.arrays import ClassMeans, Floats, Rows
-from protoblend.site.encoder import Encoder, FeatureEncoder, is_invertible
+from protoblend.site.encoder import Encoder, FeatureEncoder
 
 # The fit divides by the support, and overflows far below this.
 _MIN_SUPPORT = 1e-200
@@ -16,6 +16,10 @@ _MIN_SUPPORT = 1e-200
 
 def convert_rows(rows: NDArray[np.float32], encoder: FeatureEncoder) -> Rows:
     return rows if is_invertible(encoder) else encoder.encode(rows)
+
+
+def is_invertible(encoder: FeatureEncoder) -> bool:
+    return isinstance(encoder, Encoder) and encoder.decoding_weights is not None
 
 
 def convert_blend(blend: Blend, encoder: FeatureEncoder) -> ClassMeans | None:

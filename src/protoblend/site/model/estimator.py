@@ -28,11 +28,11 @@ from protoblend.site.encoder import (
     convert_features,
     create_encoder,
     has_trained_weights,
-    is_invertible,
 )
 from protoblend.site.model.blend_update import apply_blend
 from protoblend.site.model.coordinates import (
     convert_rows,
+    is_invertible,
 )
 from protoblend.site.model.counting.classifier import STUCK, CountEstimates
 from protoblend.site.model.parameters import Parameters

@@ -10,7 +10,6 @@ from protoblend.protocol.limits import MIN_UNLABELLED_COUNT
 from protoblend.site.arrays import Floats, compute_quantiles
 from protoblend.site.encoder import FeatureEncoder
 from protoblend.site.model.unlabelled import UnlabelledRows
-from protoblend.site.samples.holds import find_held_columns, round_columns
 
 DAY_SECONDS = 86400.0
 # A larger step forward corrects the clock, as after a boot in 1970.
@@ -55,7 +54,7 @@ def update_shared_mean(
         if not is_due or unlabelled.refresh_index == mean.refresh_index:
             return mean
     features = unlabelled.sample["features"]
-    rows = encoder.encode(round_columns(features, find_held_columns(features, encoder)))
+    rows = encoder.encode(features)
     rows = rows[np.isfinite(rows).all(axis=1)]
     if len(rows) < MIN_UNLABELLED_COUNT:
         return mean

@@ -5,8 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.site.arrays import Integers, Rows, find_finite_rows
-from protoblend.site.encoder import is_invertible
-from protoblend.site.model.coordinates import convert_rows
+from protoblend.site.model.coordinates import convert_rows, is_invertible
 from protoblend.site.model.counting.classifier import CountClassifier
 from protoblend.site.model.counting.signal_check import SignalCheck, fit_signal_check
 from protoblend.site.model.fit.labelled import SiteData

@@ -9,8 +9,7 @@ from functools import cached_property
 
 import numpy as np
 
-from protoblend.site.arrays import Booleans, Floats, Rows
-from protoblend.site.encoder import FeatureEncoder, is_invertible
+from protoblend.site.arrays import Booleans, Floats, Integers, Rows
 from protoblend.site.samples.block_log import BLOCK_SIZE
 
 # Two rows have one measurement if they share this many times as many values as differ. Zeros do
@@ -34,6 +33,10 @@ _MIN_QUIET_SHARE = 1 / 3
 _MIN_STEP_RATIO = 10
 # The mean range of three normal values, in standard deviations.
 _RANGE_RATIO = 1.7
+# A column separates classes if its likelihood-ratio statistic exceeds this, plus 2 for each class.
+_MIN_SEPARATION_STATISTIC = 14
+# A setting has its value in this share of the unlabelled rows. The others may be glitches.
+_MIN_SETTING_SHARE = 0.9
 
 
 class HoldDetector:
@@ -130,7 +133,16 @@ class HoldDetector:
 
     def _compare_values(self, first: Floats, second: Floats) -> Booleans:
         tolerances = np.minimum(self._tolerances, _TOLERANCE_RATIO * np.abs(first))
-        return _find_measurements(first, np.abs(first - second) <= tolerances)
+        is_equal = np.abs(first - second) <= tolerances
+        is_shared = is_equal & (first != 0)
+        counts = is_shared.sum(axis=1)
+        is_match = counts >= _MIN_SHARED_RATIO * (~is_equal).sum(axis=1)
+        if is_match.any():
+            values = np.sort(np.where(is_shared, first, np.nan)[is_match])
+            is_match[is_match] = (
+                counts[is_match] + (values % 1 > 0).sum(axis=1) >= _MIN_SHARED_COUNT
+            ) & (1 + (np.diff(values) > 0).sum(axis=1) >= _MIN_DISTINCT_COUNT)
+        return np.asarray(is_match)
 
     def _align_offset(self, first: Floats, second: Floats) -> Floats:
         offsets = first[:, self._alignment_indices] - second[:, self._alignment_indices]
@@ -142,35 +154,29 @@ class HoldDetector:
         return np.asarray(second * np.sort(gains)[:, [gains.shape[1] // 2]])
 
 
-def find_held_columns(rows: Rows, encoder: FeatureEncoder) -> Booleans:
-    """Mark the constant columns of `[row, feature]`, if they could be one held measurement.
+def find_setting_columns(features: Rows, labels: Integers, unlabelled_features: Rows) -> Booleans:
+    """Mark the columns of `[row, feature]` that are settings, and so no part of a measurement.
 
-    They may also be settings. The rows cannot tell, so pass them to `round_columns`. None is
-    marked unless `encoder` is invertible, because peers could not ignore the rounding error.
+    They have one value at the whole site, while another column separates the classes of `labels`.
     """
-    is_constant = (rows == rows[:1]).all(axis=0) & is_invertible(encoder)
-    return np.asarray(is_constant & _find_measurements(rows[:1], is_constant[None]).any())
+    is_setting = np.asarray((features == features[0]).all(axis=0) & (features[0] != 0))
+    match_counts = (unlabelled_features == features[0]).sum(axis=0)
+    is_setting &= match_counts >= _MIN_SETTING_SHARE * len(unlabelled_features)
+    if is_setting.any():
+        is_setting &= _has_separating_column(features, labels)
+    return is_setting
 
 
-def round_columns(rows: Rows, is_held: Booleans) -> Rows:
-    """Reduce the `is_held` columns to a sign and a power of two, which like sensors share."""
-    if is_held.any():
-        rows, values = rows.copy(), rows[:, is_held]
-        rows[:, is_held] = np.ldexp(np.sign(values) / 2, np.frexp(values)[1])
-    return rows
-
-
-def _find_measurements(rows: Floats | Rows, is_equal: Booleans) -> Booleans:
-    """Mark the rows of `[row, feature]` whose `is_equal` values make up one measurement."""
-    is_shared = is_equal & (rows != 0)
-    counts = is_shared.sum(axis=1)
-    is_match = counts >= _MIN_SHARED_RATIO * (~is_equal).sum(axis=1)
-    if is_match.any():
-        values = np.sort(np.where(is_shared, rows, np.nan)[is_match])
-        is_match[is_match] = (
-            counts[is_match] + (values % 1 > 0).sum(axis=1) >= _MIN_SHARED_COUNT
-        ) & (1 + (np.diff(values) > 0).sum(axis=1) >= _MIN_DISTINCT_COUNT)
-    return np.asarray(is_match)
+def _has_separating_column(features: Rows, labels: Integers) -> bool:
+    """Test each column of `features` for class means that differ by more than chance."""
+    classes = np.unique(labels)
+    residual_squares = sum(
+        features[labels == label].var(axis=0, dtype=np.float64) * (labels == label).sum()
+        for label in classes
+    )
+    total_squares = features.var(axis=0, dtype=np.float64) * len(labels)
+    min_ratio = np.exp((_MIN_SEPARATION_STATISTIC + 2 * len(classes)) / len(labels))
+    return bool((total_squares > min_ratio * residual_squares).any())
 
 
 def _compute_spreads(rows: Floats | Rows) -> Floats:

@@ -1,6 +1,5 @@
 """The prototypes that a site publishes: each class's mean over its complete blocks, with noise."""
 
-import dataclasses
 import functools
 import logging
 from typing import cast
@@ -10,7 +9,7 @@ import numpy as np
 from protoblend.site.arrays import Booleans, ClassMeans, Floats, Integers, Rows, find_finite_rows
 from protoblend.site.encoder import Encoder, FeatureEncoder
 from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE
-from protoblend.site.samples.holds import HoldDetector, find_held_columns, round_columns
+from protoblend.site.samples.holds import HoldDetector, find_setting_columns
 from protoblend.site.samples.masking import Blocks, mask_held_values, mask_sum
 from protoblend.site.samples.store import SampleStore
 
@@ -21,26 +20,36 @@ _MAX_FLOAT32 = float(np.finfo(np.float32).max)
 _HELD_WARNING = (
     "the site shares no prototype, because at least 80% of the features do not change between the "
     "samples of a count. Check that the sensor measures anew for each row. If those features are "
-    "settings, label a second count, or remove them with --ignore-column"
+    "settings, label more counts, or remove them with --ignore-column"
 )
 
 _logger = logging.getLogger("protoblend.site")
 
 
-def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMeans:
-    """One class at a time, so that a prototype's rounding depends on no other class."""
-    store, is_rounded = _round_held_columns(store, encoder)
+def compute_prototypes(
+    store: SampleStore, encoder: FeatureEncoder, unlabelled_features: Rows | None = None
+) -> ClassMeans:
+    """One class at a time, so that a prototype's rounding depends on no other class.
+
+    A column that varies in `unlabelled_features` is no setting.
+    """
     classes, secret = _encode_classes(store, encoder), store.mask_secret
     labels, counts, means, held_class_count = [], [], [], 0
     if classes:
-        site_features = store.samples["features"][
-            _group_samples(store, store.find_published_samples())[0]
-        ]
-        detector = HoldDetector(site_features * ~is_rounded)
-        site_features = site_features.reshape(-1, site_features.shape[2])
+        site_indices = _group_samples(store, store.find_published_samples())[0].ravel()
+        site_features = store.samples["features"][site_indices]
+        is_setting = find_setting_columns(
+            site_features,
+            store.samples["label"][site_indices],
+            site_features[:0] if unlabelled_features is None else unlabelled_features,
+        )
+        # The detector ignores zeros.
+        detector = HoldDetector(
+            (site_features * ~is_setting).reshape(-1, BLOCK_SIZE, len(is_setting))
+        )
     for label, (rows, is_member) in classes.items():
         blocks = _create_blocks(store, is_member)
-        measurements = blocks.rows * ~is_rounded
+        measurements = blocks.rows * ~is_setting
         is_held = detector.find_held_blocks(measurements)
         is_quiet = detector.find_quiet_blocks(measurements, is_held)
         is_held &= ~is_quiet
@@ -79,20 +88,6 @@ def compute_prototypes(store: SampleStore, encoder: FeatureEncoder) -> ClassMean
         _logger.warning(_HELD_WARNING)
     means_array = np.reshape(means, (-1, encoder.dimension))
     return ClassMeans(np.array(labels, np.int64), np.array(counts, np.float64), means_array)
-
-
-def _round_held_columns(
-    store: SampleStore, encoder: FeatureEncoder
-) -> tuple[SampleStore, Booleans]:
-    """Round and mark the held columns of the whole site. One class alone is judged as a hold."""
-    is_published, features = store.find_published_samples(), store.samples["features"]
-    is_held = np.zeros(features.shape[1], bool)
-    if len(np.unique(store.samples["label"][is_published])) > 1:
-        is_held = find_held_columns(features[is_published], encoder)
-    if is_held.any():
-        store = dataclasses.replace(store, samples=store.samples.copy())
-        store.samples["features"] = round_columns(features, is_held)
-    return store, is_held
 
 
 def _encode_mean(

@@ -58,9 +58,9 @@ def record_blocks(monkeypatch):
     """Return the blocks behind each prototype that is built, as sets of rows, by its bytes."""
     blocks, compute_prototypes = {}, builder.compute_prototypes
 
-    def compute_and_record(store, encoder):
+    def compute_and_record(store, *arguments):
         prototypes, is_published = (
-            compute_prototypes(store, encoder),
+            compute_prototypes(store, *arguments),
             store.find_published_samples(),
         )
         samples, ids = store.samples[is_published], store.memberships.blocks[is_published]

@@ -179,29 +179,40 @@ def create_constant_model(convert=np.asarray, live_count=2, encoder=None, count_
 
 @pytest.mark.parametrize("convert", [np.asarray, np.round])
 @pytest.mark.parametrize("live_count", [1, 2, 6])
-def test_sensor_with_mostly_constant_columns_shares_only_their_magnitudes(convert, live_count):
+def test_sensor_with_mostly_constant_columns_shares(convert, live_count):
     model, rows, labels = create_constant_model(convert, live_count)
     upload = model.build_upload()
     assert upload.classes == (0, 4, 8)
     assert min(upload.sample_counts) > 24
     means = np.array([rows[labels == label].mean(axis=0) for label in upload.classes])
     assert compute_error(upload.get_prototypes()[:, -live_count:], means[:, -live_count:]) < 1
-    magnitudes = np.exp2(np.floor(np.log2(rows[0, :-live_count])))
-    assert compute_error(upload.get_prototypes()[:, :-live_count], magnitudes) < 0.2
+    assert compute_error(upload.get_prototypes()[:, :-live_count], rows[0, :-live_count]) < 1
 
 
-def test_upload_is_the_same_for_other_constants_of_that_magnitude():
-    def build_upload(value):
-        rows = np.c_[draw_rows(300)[:, :2], np.tile(value + np.arange(8), (300, 1))]
-        model = SiteModel(create_encoder(10))
-        model.add_samples(rows[:30], np.arange(30) % 2)
-        model.add_unlabelled_rows(rows)
-        return model.build_upload()
+@pytest.mark.parametrize("class_count", [2, 5, 11])
+@pytest.mark.parametrize("seed", range(5))
+def test_hold_in_every_class_is_withheld_if_no_column_separates_them(class_count, seed):
+    model = create_model(0)
+    model.add_samples(hold_rows(draw_rows(66, seed), live_count=2), np.arange(66) % class_count)
+    assert not model.build_upload().classes
 
-    first, second = build_upload(16.5), build_upload(23.25)
-    assert first.classes == (0, 1)
-    assert first.prototypes == second.prototypes
-    assert np.array_equal(first.get_unlabelled_mean()[2:], np.full(8, 16))
+
+@pytest.mark.parametrize("is_glitch", [False, True])
+def test_constant_columns_are_a_hold_if_they_vary_in_unlabelled_rows(is_glitch):
+    model, rows, _ = create_constant_model()
+    unlabelled_rows, step = rows[np.arange(600) % len(rows)], 50 if is_glitch else 1
+    unlabelled_rows[::step] = draw_rows(600, 7)[::step]
+    model.add_unlabelled_rows(unlabelled_rows)
+    assert bool(model.build_upload().classes) == is_glitch
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="stall_looks_like_settings")
+def test_upload_does_not_show_the_measurement_of_a_sensor_that_was_always_stalled():
+    model, rows = create_model(0), hold_rows(draw_rows(600))
+    model.add_unlabelled_rows(rows)
+    mean = model.build_upload().get_unlabelled_mean()
+    with check_promise():
+        assert mean is None or compute_error(mean[:-1], rows[0, :-1]) > 0.4
 
 
 def test_hold_of_the_live_columns_of_such_a_sensor_is_withheld():
@@ -219,11 +230,9 @@ def test_site_without_labels_counts_with_the_blend_of_such_sensors():
     assert np.abs(model.predict(rows) - labels).mean() < 1.2
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="constant_columns_stop_sharing")
 def test_sensor_with_mostly_constant_columns_shares_through_a_narrower_encoder():
     model = create_constant_model(encoder=create_encoder(FEATURE_COUNT, 16))[0]
-    with check_promise():
-        assert model.build_upload().classes
+    assert model.build_upload().classes == (0, 4, 8)
 
 
 @pytest.mark.xfail(

@@ -38,7 +38,7 @@ def build_upload(
         state = state._replace(shared_mean=mean)
         mean = mean if mean and mean.space == encoder.space else None
     store = state.window.create_empty(encoder.feature_count) if fit.is_moved else state.window
-    published = compute_prototypes(store, encoder)
+    published = compute_prototypes(store, encoder, state.unlabelled.sample["features"])
     upload = create_upload(
         encoder.space,
         published.labels.tolist(),
