@@ -83,23 +83,30 @@ Each file in `bugs/` records one bug: who found it, how it showed, its cause, it
 | [founding](founding.md) | Founding a cluster only once | |
 | [rejoin-speed](rejoin-speed.md) | Filling an empty disk | |
 | [failure-or-loss](failure-or-loss.md) | Telling a failure from lost data | |
+| [wal-rotation](wal-rotation.md) | Rotating and verifying etcd's write-ahead log | |
 | [feature-levels](feature-levels.md) | Rolling upgrades. Nodes of level 1 no longer run beside new ones | |
 
 ## Serving and scale
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [listener-steps](listener-steps.md) | One queue for handshakes, and who gets the cores after a close | |
+| [overload](overload.md) | Overload of a link, a disk or the CPU | |
+| [restart-cost](restart-cost.md) | What a node does between its start and its first blends | |
+| [site-pacing](site-pacing.md) | How a site paces its requests by the size of its fleet | |
+| [site-routes](site-routes.md) | Definitions and joins on the front ends' channel | |
+| [size-thresholds](size-thresholds.md) | Testing the paths that only large fleets take | |
 | [node-tls](node-tls.md) | TLS between nodes without temporary files | |
 | [costs-of-0.4.1-fixes](costs-of-0.4.1-fixes.md) | What the fixes of 0.4.1 cost | |
 | [time-table](time-table.md) | Where the time goes at full size, and hard traffic | |
-| [delivery-path](delivery-path.md) | Polls, watches and the open round in the front ends | |
+| [delivery-path](delivery-path.md) | Polls, watches and the open round in the front ends | In part, by [listener-steps](listener-steps.md) |
 | [job-start](job-start.md) | What a node can do before the close, and workers' load on etcd | |
-| [upload-path](upload-path.md) | The cost of an upload, and overload | |
+| [upload-path](upload-path.md) | The cost of an upload, and overload | In part, by [overload](overload.md) |
 | [front-end-cost](front-end-cost.md) | A front end's CPU time and memory, and how many start | |
-| [restart-handshakes](restart-handshakes.md) | Spending no handshake twice after a restart | |
+| [restart-handshakes](restart-handshakes.md) | Spending no handshake twice after a restart | In part, by [listener-steps](listener-steps.md) and [site-pacing](site-pacing.md) |
 | [release-comparison-0.4.0](release-comparison-0.4.0.md) | Each alternating run of 0.4.0 against 0.3.1 | |
 | [figures-of-0.3](figures-of-0.3.md) | Measurements of 0.3.0 and 0.3.1 | |
-| [batch-spacing](batch-spacing.md) | How long a batch of uploads waits for the next | |
+| [batch-spacing](batch-spacing.md) | How long a batch of uploads waits for the next | In part, by [overload](overload.md) |
 | [alternatives-compared](alternatives-compared.md) | Version 0.4.0 against its first commit, PostgreSQL and Flower | |
 | [state-in-arrays](state-in-arrays.md) | Sites and receipts in arrays | |
 | [storage-process](storage-process.md) | A process that stores and replicates uploads | In part, by [upload-path](upload-path.md) |
