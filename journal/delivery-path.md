@@ -125,7 +125,7 @@ Each figure is **one run**, on a machine with a load of 50 to 90. The nodes were
 
 In one run of seven, the receipts did not wait for the tiles. It had neither setting, its tiles took the longest but one, and its repetition gained nothing.
 The second row suggested deleting the handshakes' delay alone. But with a node paused, that gave a blend p50 of 16.7 s against 6.9 s, in a run that was already
-slower before the close. So nothing was changed, and `computation_delays_receipts` is an expected failure. The cores are full, and only less work would serve both.
+slower before the close. So nothing was changed, and `computation_delays_receipts` became an expected failure. The cores are full, and only less work would serve both. [A later design](listener-steps.md) removed both settings.
 
 A node that resumes after a pause computes its shards of the last round, although others may have delivered them. A heartbeat says only that its sender has finished
 its own shards, and not whose it took over. The resumed node also owns those sites again, so it needs their blends for any that return late.
