@@ -38,8 +38,9 @@ logger = logging.getLogger(__name__)
 _COMPUTE_TIMEOUT_SECONDS = 30.0
 # The state process does other work after this many checks.
 MAX_BATCH_SIZE = 256
-# Requests are read in between. One that waits for 1 s is repeated on a new connection.
-_SENDS_PER_ITERATION = 64
+# Between two reads of requests, a front end sends half of its ready blends, within this range. So
+# requests are prompt while it keeps up, and blends come first when it does not.
+_MIN_SEND_COUNT, _MAX_SEND_COUNT = 64, 1024
 _MIN_LAZY_WAIT_SECONDS = 1.0
 # A computation that takes longer may wait for a disk, and not for a core.
 _MAX_DUE_SECONDS = 20.0
@@ -421,9 +422,10 @@ class LongPolls:
             self._ready.append((poll, reader, row))
 
     def _send_ready_blends(self) -> None:
-        if len(self._ready) > _SENDS_PER_ITERATION:
+        count = min(max(len(self._ready) // 2, _MIN_SEND_COUNT), _MAX_SEND_COUNT)
+        if len(self._ready) > count:
             self._loop.call_soon(self._send_ready_blends)
-        for _ in range(min(len(self._ready), _SENDS_PER_ITERATION)):
+        for _ in range(min(len(self._ready), count)):
             poll, reader, row = self._ready.popleft()
             if poll.is_pending:
                 self._answer_poll(poll, reader.read_encoded_blend(row))
