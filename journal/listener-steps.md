@@ -51,7 +51,7 @@ These were not measured by themselves:
 
 - The state process gathers a large fleet's requests for blends for up to 0.2 s, so a fetch from the owner carries hundreds.
 - [A join no longer makes every waiting poll repeat its check](bugs/bug-join-repeats-every-check.md). In a profile of 400,000 sites, most blends had taken that path.
-- A front end reads requests between every 64 blends, instead of after 0.1 s of CPU time. With 7% of a core, that had been 1.4 s, and a site repeats a request after 1 s.
+- A front end that keeps up reads requests between every 64 blends, instead of after 0.1 s of CPU time. With 7% of a core, that had been 1.4 s, and a site repeats a request after 1 s.
 
 ## What failed
 
@@ -59,6 +59,10 @@ These were not measured by themselves:
 that a kernel with a lower priority than the front ends would produce blends only as fast as they can serve the consequences. With the kernel's niceness at 9 instead of 1, and 200,000 sites on three nodes of
 2 cores, the front ends still lagged, and the kernel got 0.3 to 0.6 cores. The p99 was 60 s at the first close and 28 s at the second, against 24 s at a first close with niceness 1. After a restart, the tiles
 ended at 45 s, and the last blend came at 94 s. One run each, with rounds of 200 or 220 s.
+
+**Always 64 blends between two reads.** That suits sites of 0.4.1. But 400,000 sites of 0.4.0 send more requests than the nodes can answer, and with a node paused, their blends then waited 9 s behind the tiles.
+Polls reached their timeout of 30 s while their blends were ready, got 503, and went to other nodes. The p99 was 43 s and the last blend took 79 s, against 32 and 43 s on nodes of 0.4.0. A front end now sends half of its
+ready blends at a time, and a poll whose blend is ready has no timeout.
 
 **Keeping as many as were served in the last 5 s.** That underestimates the capacity when an overload begins, so a burst of 1,044 connections lost some after 1 s. The rate is now measured only
 while connections wait.

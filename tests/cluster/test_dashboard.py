@@ -801,7 +801,8 @@ def test_a_restarted_node_is_named_beside_the_counts_that_lack_its_share(local, 
     expect(page.locator("#latency-note")).to_contain_text("Round 1: 3 sites")
     expect(page.locator("#latency-note")).not_to_contain_text("missing")
     local.kill_node("node3")
-    (local.directory / "node3/data/activity").write_bytes(b"damaged")
+    for name in ("activity", "activity.backup"):
+        (local.directory / "node3/data" / name).write_bytes(b"damaged")
     local.start_node("node3")
     local.wait_until_ready()
     expect(page.locator("#outcomes-note")).to_contain_text(

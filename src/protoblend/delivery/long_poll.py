@@ -40,7 +40,8 @@ _COMPUTE_TIMEOUT_SECONDS = 30.0
 MAX_BATCH_SIZE = 256
 # Between two reads of requests, a front end sends half of its ready blends, within this range. So
 # requests are prompt while it keeps up, and blends come first when it does not.
-_MIN_SEND_COUNT, _MAX_SEND_COUNT = 64, 1024
+_MIN_SEND_COUNT = 64
+_MAX_SEND_COUNT = 1024
 _MIN_LAZY_WAIT_SECONDS = 1.0
 # A computation that takes longer may wait for a disk, and not for a core.
 _MAX_DUE_SECONDS = 20.0
@@ -178,9 +179,7 @@ class LongPolls:
         poll.is_pending = False
         self._polls.pop(poll, None)
         self._waiting.pop(poll, None)
-        if poll.timer_tick is not None:
-            self._timers.remove_item(poll, poll.timer_tick)
-            poll.timer_tick = None
+        self._stop_timer(poll)
 
     def fail_poll(self, poll: Poll, error: ProblemError) -> None:
         if poll.is_pending:
@@ -417,6 +416,8 @@ class LongPolls:
 
     def _queue_ready(self, polls: Iterable[Poll], reader: BoardReader, row: int) -> None:
         for poll in polls:
+            # A refusal would cost as much as the blend, and send the site to another node.
+            self._stop_timer(poll)
             if not self._ready:
                 self._loop.call_soon(self._send_ready_blends)
             self._ready.append((poll, reader, row))
@@ -464,9 +465,13 @@ class LongPolls:
         self._send_message(counts)
 
     def _start_timer(self, poll: Poll, deadline: float) -> None:
+        self._stop_timer(poll)
+        poll.timer_tick = self._timers.add_item(poll, deadline)
+
+    def _stop_timer(self, poll: Poll) -> None:
         if poll.timer_tick is not None:
             self._timers.remove_item(poll, poll.timer_tick)
-        poll.timer_tick = self._timers.add_item(poll, deadline)
+            poll.timer_tick = None
 
     def _expire_poll(self, poll: Poll) -> None:
         poll.timer_tick, poll.deadline = None, 0.0

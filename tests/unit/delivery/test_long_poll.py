@@ -324,6 +324,20 @@ async def test_a_blend_that_never_arrives_is_refused(node, monkeypatch):
     assert node.replies == {"a": [ErrorCode.UNAVAILABLE]}
 
 
+@pytest.mark.parametrize("node", [True], indirect=True)
+async def test_a_blend_that_only_waits_to_be_sent_is_not_refused(node, monkeypatch):
+    send_blends = node.polls._send_ready_blends
+    monkeypatch.setattr(node.polls, "_send_ready_blends", Mock())
+    poll = node.start_poll("a")
+    await run_iterations()
+    node.close_round("a")
+    node.finish_blends(1, "a")
+    await run_iterations()
+    assert poll.timer_tick is None
+    send_blends()
+    assert node.replies == {"a": [1]}
+
+
 async def test_a_lost_blend_is_reported_only_to_a_site_outside_the_open_round(node):
     node.close_round("ab")
     node.open_site_ids.add("a")
