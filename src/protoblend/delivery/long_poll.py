@@ -38,10 +38,10 @@ logger = logging.getLogger(__name__)
 _COMPUTE_TIMEOUT_SECONDS = 30.0
 # The state process does other work after this many checks.
 MAX_BATCH_SIZE = 256
-# Between two reads of requests, a front end sends half of its ready blends, within this range. So
-# requests are prompt while it keeps up, and blends come first when it does not.
-_MIN_SEND_COUNT = 64
-_MAX_SEND_COUNT = 1024
+# Between two reads of requests, a front end sends half of its ready blends, in up to this much CPU
+# time. So requests are prompt while it keeps up, and blends come first when it does not.
+_MAX_SEND_SECONDS = 0.1
+_SENDS_PER_STEP = 64
 _MIN_LAZY_WAIT_SECONDS = 1.0
 # A computation that takes longer may wait for a disk, and not for a core.
 _MAX_DUE_SECONDS = 20.0
@@ -423,13 +423,15 @@ class LongPolls:
             self._ready.append((poll, reader, row))
 
     def _send_ready_blends(self) -> None:
-        count = min(max(len(self._ready) // 2, _MIN_SEND_COUNT), _MAX_SEND_COUNT)
-        if len(self._ready) > count:
+        ready, deadline = self._ready, time.thread_time() + _MAX_SEND_SECONDS
+        if len(ready) > _SENDS_PER_STEP:
             self._loop.call_soon(self._send_ready_blends)
-        for _ in range(min(len(self._ready), count)):
-            poll, reader, row = self._ready.popleft()
-            if poll.is_pending:
-                self._answer_poll(poll, reader.read_encoded_blend(row))
+        remaining_count = len(ready) // 2
+        while len(ready) > remaining_count and time.thread_time() < deadline:
+            for _ in range(min(len(ready), _SENDS_PER_STEP)):
+                poll, reader, row = ready.popleft()
+                if poll.is_pending:
+                    self._answer_poll(poll, reader.read_encoded_blend(row))
         if self._counts.has_backlog and not self._counts.sent_count:
             self._send_counts()
 

@@ -371,7 +371,8 @@ async def test_a_handover_answers_each_poll_once(node):
 
 
 @with_boards
-async def test_a_fleet_is_answered_in_steps_and_without_the_state_process(node):
+async def test_a_fleet_is_answered_in_steps_and_without_the_state_process(node, monkeypatch):
+    monkeypatch.setattr(long_poll, "_MAX_SEND_SECONDS", 600)
     site_ids, counts = [f"site-{index}" for index in range(3000)], [0]
     for site_id in site_ids:
         node.start_poll(site_id)
@@ -382,7 +383,7 @@ async def test_a_fleet_is_answered_in_steps_and_without_the_state_process(node):
         await run_iterations(1)
         counts.append(len(node.replies))
     steps = [later - earlier for earlier, later in itertools.pairwise(counts) if later > earlier]
-    assert steps == [1024, 988, 494, 247, 123, 64, 60]
+    assert steps == [1536, 768, 384, 192, 64, 56]
     await run_iterations()
     assert (node.checked_count, node.relay.has_backlog) == (len(site_ids), False)
 
