@@ -24,7 +24,9 @@ def repair_disk(*arguments):
 
 
 def refuse_writes(event, arguments):
-    if fault == "read-only" and event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR):
+    """Wrapping an open descriptor, such as the pipe of stdout, opens no file."""
+    is_path = event == "open" and not isinstance(arguments[0], int)
+    if fault == "read-only" and is_path and arguments[2] & (os.O_WRONLY | os.O_RDWR):
         raise OSError(errno.EROFS, os.strerror(errno.EROFS))
 
 
