@@ -28,7 +28,7 @@ The second column also has the faster kernel, whose huge pages save about 0.3 co
 | After a crash, the newest segment's index counts as unverified. The first repair then hashed the whole file, and looked up each receipt twice in Python, in the process from which the compute process was reading | The first repair waits for the round's blends, like other maintenance. Lookups search the index as arrays, and the end of the segment is scanned once instead of twice | Together, with all uploads new: the first tile at 8.8 s instead of 13.6, after 18 core-seconds instead of 30. One run each, while the machine was slower |
 | That repair and a checkpoint then followed the last tile, with 5.3 core-seconds and 1.5 GB of reads, while most sites still needed a handshake | Maintenance also waits while the front ends shed connections, within the same limit of 60 s | Those 5.3 core-seconds move behind the deadline. Not run with sites |
 | The state process took 82 us for a first poll, of which the token and the rate limit were under 20 | See below | 50 us in the state process, and 30 in the front end |
-| The checkpoint and the replay waited for etcd's start, election and comparison | After 0.1 s without an answer of etcd, an approved disk loads its own newest checkpoint, which it did only after 3 s. The commit record then confirms the replay | The job starts at 3.8 to 4.1 s instead of 4.4. With etcd's start delayed by 2 s, the first tile is at 6.2 to 6.4 s instead of 8.4 to 8.6 |
+| The checkpoint and the replay waited for etcd's start, election and comparison | After 0.1 s without an answer of etcd, an approved disk loads its own newest checkpoint, which it did only after 3 s. The commit record then confirms the replay | The job starts at 3.8 to 4.1 s instead of 4.4. With etcd's start delayed by 2 s, the first tile is at 6.2 to 6.4 s instead of 8.4 to 8.6. **Undone:** a lagging node then raced between its old checkpoint and etcd's newest, so a fault test failed 2 of 9 runs. The search had also [reloaded an undone checkpoint](bugs/bug-undone-checkpoint-is-loaded.md) |
 | The compute process started after the state process's imports and the disk guard, and its imports and kernel check are the longest path | It starts once the data directory is locked | A small fleet's node is ready after 1.80 to 1.94 s instead of 2.12 to 2.16. No gain was visible with 400,000 sites |
 | `decode_canonical` formatted a struct, and called `unpack_from` for each text | A cached struct, and indexing | About 2 of 9 us for an upload, which is near the noise |
 

@@ -37,7 +37,6 @@ from protoblend.control.state.snapshots import decode_state
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import Signal, log_failure, spawn_task
-from protoblend.storage.parts import StoredCheckpoint
 from protoblend.storage.segments import SegmentKey
 
 logger = logging.getLogger(__name__)
@@ -60,8 +59,6 @@ _MAX_GROUP_SIZE_BYTES = 64 << 10
 _BARRIER_TIMEOUT_SECONDS = 10.0
 _RETRY_DELAY_SECONDS = 0.05
 _TIMER_RESOLUTION_SECONDS = 0.001
-# A running etcd answers sooner. The disk guard may also have yet to approve the disk.
-_CHECKPOINT_SEARCH_DELAY_SECONDS = 0.1
 
 # Takes the index after which to read.
 _LogCall = Callable[[int], Awaitable[LogPage]]
@@ -481,14 +478,8 @@ class LogFollower:
         if self._has_undone_checkpoints:
             await self._load_majority_checkpoint()
             return
-        request = spawn_task(self.log.get_checkpoint())
-        if self.current_state is None and (found := await self._find_checkpoint_before(request)):
-            await self._load_stored_checkpoint(found)
-            # The log is replayed while etcd still starts.
-            spawn_task(self.confirm_state())
-            return
         try:
-            checkpoint = await request
+            checkpoint = await self.log.get_checkpoint()
             if checkpoint is None:
                 raise _UninitializedError("the cluster is not initialized")
             if self.current_state is not None and checkpoint.log_index <= self.applied_index:
@@ -498,7 +489,7 @@ class LogFollower:
                 raise UnavailableError(
                     f"the log was compacted past checkpoint {checkpoint.log_index}"
                 )
-            self._replace_state(checkpoint.log_index, await self._read_checkpoint(checkpoint))
+            index, state = checkpoint.log_index, await self._read_checkpoint(checkpoint)
         except _UninitializedError:
             raise
         except UnavailableError:
@@ -506,7 +497,10 @@ class LogFollower:
             after_index = -1 if self.current_state is None else self.applied_index
             if (found := await self._replicator.replica.find_checkpoint(after_index)) is None:
                 raise
-            await self._load_stored_checkpoint(found)
+            index, state = found.log_index, await asyncio.to_thread(decode_state, found.payload)
+            # No log entry records the initial checkpoint. Its replay lists any other recorded one.
+            state.checkpoint_digests = state.checkpoint_digests or {index: found.digest}
+        self._replace_state(index, state)
 
     async def _load_majority_checkpoint(self) -> None:
         """Load etcd's checkpoint, and delete the later ones, which a restart would prefer.
@@ -522,37 +516,6 @@ class LogFollower:
             logger.error("cannot delete the checkpoints of the undone history: %s", error)
         self._has_undone_checkpoints = False
         self._replace_state(checkpoint.log_index, state)
-
-    async def _find_checkpoint_before(
-        self, request: asyncio.Task[Checkpoint | None]
-    ) -> StoredCheckpoint | None:
-        """Return this disk's newest checkpoint, unless etcd answers `request` sooner.
-
-        After an outage, etcd needs seconds to start and to elect a leader.
-        """
-
-        async def find_checkpoint() -> StoredCheckpoint:
-            while True:
-                await asyncio.sleep(_CHECKPOINT_SEARCH_DELAY_SECONDS)
-                # Of two foundings' checkpoints at index 0, only etcd knows the valid one.
-                if found := await self._replicator.replica.find_checkpoint(0):
-                    return found
-
-        # A log in SQLite may be older than the segments, which its reader must find out.
-        if self.record_log is None:
-            return None
-        search = spawn_task(find_checkpoint())
-        try:
-            await asyncio.wait([request, search], return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            search.cancel()
-        return None if request.done() or search.exception() else search.result()
-
-    async def _load_stored_checkpoint(self, found: StoredCheckpoint) -> None:
-        state = await asyncio.to_thread(decode_state, found.payload)
-        # No log entry records the initial checkpoint. Its replay lists any other recorded one.
-        state.checkpoint_digests = state.checkpoint_digests or {found.log_index: found.digest}
-        self._replace_state(found.log_index, state)
 
     def _replace_state(self, index: int, state: ClusterState) -> None:
         if self.current_state is None or index > self.applied_index:

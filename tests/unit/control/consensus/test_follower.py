@@ -7,7 +7,6 @@ import pytest
 
 from protoblend.control.consensus import follower as follower_module
 from protoblend.control.consensus.follower import LogFollower
-from protoblend.control.consensus.record_log import RecordLog
 from protoblend.control.log.interface import Checkpoint, CompactedError, LogPage
 from protoblend.control.state.commands import (
     NEWEST_VERSIONS,
@@ -18,12 +17,10 @@ from protoblend.control.state.commands import (
 )
 from protoblend.control.state.initial_state import create_initial_state
 from protoblend.control.state.machine import ClusterState
-from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.replication.voters import Membership
-from protoblend.storage.parts import StoredCheckpoint
 
 
 class SteppedLog:
@@ -204,25 +201,3 @@ async def test_a_compacted_read_is_no_failure_if_an_append_has_overtaken_it(foll
     slow_read.set_exception(CompactedError())
     await follower.log.reads.get()
     assert follower.failure == (None if is_overtaken else "the log was compacted past checkpoint 0")
-
-
-@pytest.mark.parametrize("is_etcd_running", [False, True])
-async def test_a_start_loads_the_stored_checkpoint_only_while_etcd_is_silent(is_etcd_running):
-    """The first search finds nothing, as before the disk guard's approval."""
-    state = create_initial_state(RoundSettings(), Membership(voters={}), 0, None)
-    payload, answer = encode_state(state), asyncio.get_running_loop().create_future()
-    if is_etcd_running:
-        answer.set_result(Checkpoint(9, b"named"))
-    replicator = Mock(read_payload=AsyncMock(return_value=payload))
-    find_checkpoint = AsyncMock(side_effect=[None, StoredCheckpoint(7, b"stored", payload)])
-    replicator.replica.find_checkpoint = find_checkpoint
-    log = Mock(spec=RecordLog, get_checkpoint=lambda: asyncio.wait_for(answer, None))
-    follower = LogFollower(log, replicator, lambda: 0, AsyncMock())
-    follower.confirm_state = AsyncMock()
-    await asyncio.wait_for(follower._load_checkpoint(0), 30)
-    answer.cancel()
-    assert follower.applied_index == (9 if is_etcd_running else 7)
-    assert follower.failure is not None
-    assert [call.args for call in find_checkpoint.call_args_list] == [(0,)] * (
-        0 if is_etcd_running else 2
-    )
