@@ -55,6 +55,10 @@ _UNSAVED_SIZE_BYTES_PER_RECORD = 320
 _CACHED_TAIL_SIZE_BYTES = 4 << 20
 # Confirmations are scattered, so reading the gaps between them would take much of the bandwidth.
 _CONFIRMED_GAP_SIZE_BYTES = 32 << 10
+# Every write to a segment waits while a repeated record is read back. After a slow read, repeated
+# records are therefore written again for a while.
+_SLOW_COMPARISON_SECONDS = 0.25
+_COMPARISON_BACKOFF_SECONDS = 10.0
 
 SegmentKind = Literal["uploads", "manifest", "checkpoint", "manifest-copy", "checkpoint-copy"]
 
@@ -97,6 +101,7 @@ class SegmentStore:
     def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
         """A recovery's store `is_read_only`: its reads neither sync nor delete a file."""
         self.directory = directory
+        self._next_comparison_time = 0.0
         self._is_read_only = is_read_only
         if not is_read_only:
             create_directory(directory)
@@ -145,7 +150,7 @@ class SegmentStore:
     ) -> Records:
         """Return those of `records` that the device lacks. `index` lists only fsynced records."""
         prefixes = {d: prefix for d in records if index.find_location(prefix := get_prefix(d))}
-        if not prefixes:
+        if not prefixes or (start_time := time.monotonic()) < self._next_comparison_time:
             return records
         stored: set[bytes] = set()
         # A copy that cannot be read does not count.
@@ -156,6 +161,8 @@ class SegmentStore:
                 read_records, descriptor, max_gap_size_bytes=_CONFIRMED_GAP_SIZE_BYTES
             )
             stored = {item[0] for item in self._iterate_records(key, read, index, prefixes, bytes)}
+        if time.monotonic() > start_time + _SLOW_COMPARISON_SECONDS:
+            self._next_comparison_time = time.monotonic() + _COMPARISON_BACKOFF_SECONDS
         return {digest: payload for digest, payload in records.items() if digest not in stored}
 
     def read(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:

@@ -200,13 +200,24 @@ def test_a_read_of_stored_records_does_not_wait_for_a_stalled_append(tmp_path, m
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_retry_stores_only_the_records_that_the_file_lacks(tmp_path, is_restarted):
+def test_a_retry_stores_only_the_records_that_the_file_lacks(tmp_path, monkeypatch, is_restarted):
+    monkeypatch.setattr(segments, "_SLOW_COMPARISON_SECONDS", 600)
     store, records = SegmentStore(tmp_path), create_records(b"first", b"second")
     store.append(KEY, create_records(b"first"))
     for _ in range(3):
         (SegmentStore(tmp_path) if is_restarted else store).append(KEY, records)
     content = (tmp_path / "7.uploads").read_bytes()
     assert (content.count(b"first"), content.count(b"second")) == (1, 1)
+
+
+def test_after_a_slow_read_a_retry_is_written_without_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(segments, "_SLOW_COMPARISON_SECONDS", -1)
+    monkeypatch.setattr(segments, "_COMPARISON_BACKOFF_SECONDS", 600)
+    store, counts = SegmentStore(tmp_path), []
+    for _ in range(3):
+        store.append(KEY, create_records(b"first"))
+        counts.append((tmp_path / "7.uploads").read_bytes().count(b"first"))
+    assert counts == [1, 1, 2]
 
 
 def test_a_retry_replaces_a_record_that_is_damaged_on_the_device(tmp_path, monkeypatch):
