@@ -241,9 +241,52 @@ In both, the last sites needed a handshake, and came long after the tiles. After
 - **Niceness gives the compute threads only 1.6 of 4 cores,** although they are runnable for twice as long as they run. The front ends take 1.7.
 - **A restart needs 240 core-seconds of each node up to the 90%,** which is the whole 60 s of 4 cores. At its best, the fleet connected 10,000 sites a second. In the first 25 s, no node had many blends, and 0.7 cores were idle.
 
+## Version 0.4.1
+
+400,000 sites ran on three nodes of 4 cores, on idle 32-core AMD EPYC virtual machines. The first table is from before any change, with the lighter driver. In the others, the driver [sends what agents
+send](load-driver.md#the-driver-was-easier-than-real-sites), which is harder: 0.4.0 then needs 116 s for the restart instead of 84. [Performance](../docs/performance.md#large-fleets) has the commands.
+
+**Before: 874798d7,** in three successive rounds of 200 s with profilers. The paused node stayed paused until the restart, so few sites knew it then.
+
+| Seconds: half, 90%, last | No fault | A node paused | Restart |
+|---|---|---|---|
+| **Last blend; limit** | **14.7; 2.0** | **46.3; 3.1** | **111.4; 11.6** |
+| Plan | 2.1, 2.5, 2.5 | 3.4, 4.0, 4.0 | 18.6, 21.8, 21.8 |
+| Tiles | 14.2, 14.3, 14.3 | 22.0, 22.5, 22.5 | 32.1, 32.8, 32.8 |
+| Delivery | 8.2, 13.1, 14.7 | 12.6, 23.5, 46.3 | 61.8, 89.6, 111.4 |
+| Cores up to the 90%: user, kernel, interrupts, idle | 76, 15, 6, 2% | 76, 13, 8, 2% | 66, 12, 4, 14% |
+| A node's core-seconds: front ends, compute, state, storage | 23, 23, 3, 1 | 43, 37, 7, 3 | 179, 56, 37, 19 |
+
+**Version 0.4.0 against 0.4.1,** each with its own sites. A column is one run, and the median one for the restart. That ran 1bf859d6, whose nodes loaded their own checkpoint about 0.5 s sooner. The others ran 15e233a6.
+
+| Seconds: half, 90%, last | No fault: 0.4.0 | 0.4.1 | Paused: 0.4.0 | 0.4.1 | Restart: 0.4.0 | 0.4.1 |
+|---|---|---|---|---|---|---|
+| **Last blend** | **23.2** | **12.1** | **42.6** | **33.4** | **115.5** | **67.2** |
+| Close seen | 0.1, 0.1, 0.1 | 0.1, 0.2, 0.2 | 0.2, 0.3, 0.3 | 0.2, 0.3, 0.3 | 15.3, 15.5, 15.5 | 7.1, 7.6, 7.6 |
+| Plan | 3.1, 3.2, 3.2 | 1.6, 1.8, 1.8 | 3.3, 3.6, 3.6 | 2.1, 2.1, 2.1 | 27.9, 28.0, 28.0 | 14.7, 15.1, 15.1 |
+| Tiles | 16.4, 17.3, 17.3 | 11.0, 11.9, 11.9 | 23.5, 23.6, 23.6 | 17.0, 19.1, 19.1 | 43.4, 47.3, 47.3 | 26.5, 28.3, 28.3 |
+| Delivery | 12.1, 18.6, 23.2 | 6.4, 10.6, 12.1 | 14.7, 26.9, 42.6 | 8.6, 18.4, 33.4 | 58.8, 89.4, 115.5 | 36.2, 56.3, 67.2 |
+| Cores up to the 90%: user, kernel, interrupts, idle | 74, 16, 8, 1% | 72, 12, 8, 7% | 72, 14, 11, 1% | 75, 12, 9, 4% | 81, 14, 4, 2% | 79, 14, 5, 2% |
+| A node's core-seconds: front ends, compute, state, storage | | 16, 18, 3, 1 | | 34, 28, 6, 2 | 231, 57, 39, 19 | 141, 41, 23, 12 |
+
+**Why the last were last.** Without a fault, they were in the last tiles. During the pause, the last 10% needed three times as many handshakes as the mean site, and the nodes were mostly idle from second 24 on.
+After the restart, the cores were full until second 60, and a blend followed its site's only handshake within a second.
+
+| Case | Target | 0.4.0 | 0.4.1 | What stands in the way |
+|---|---|---|---|---|
+| Restart, 400,000 sites: last blend | 60 s | 115.5, over 125, 111.4 | 67.0, 67.2, 94.1 (16% steal) | A site costs the front ends 1.2 ms, with shedding and the next round's requests. [OpenSSL's part](listener-steps.md#what-failed) cannot be changed from Python. Not tried: a shorter backlog, to shed less |
+| Restart, 120,000 sites: last blend | 20 s | 52.2, 43.6, 41.5 | 27.3, 30.2, 26.9 | The p99 is 17 to 19 s, and the nodes idle after that. The last sites probably wait out a timeout and a backoff, after Linux has dropped their attempts |
+| Paused: p99, last | 20 s, 60 s | 31.7, 42.6 | 25.0, 35.8 (1bf859d6); 20.3, 33.4 | The tiles of 200,000 sites, on the 1.5 cores that the front ends leave |
+| No fault: p99 | 10 s | 20.7 | 14.2 (1bf859d6); 11.8 | A site takes 150 microseconds in the compute process and 130 in the front ends, a third of that in Linux. [No early work survives](job-start.md#what-a-late-upload-leaves) uploads until the close |
+| Receipt p99 meanwhile | 2 s | 15.6 | 2.4 (1bf859d6); 2.2 | Not isolated. A receipt waits for paced reads and commits, 0.4 s at the median even before the close |
+| 4,000 sites: p99 | No worse | 0.40 | 0.39 | Met |
+
+With sites of 0.4.0, the new nodes gave a p99 of 15.8 s without a fault, and of 32.8 s with a pause. Those receipts had a p99 of 23 s. Their restart was run only early, on 9ffa283a, and took 81 s.
+One run of 693b15b3 lost 37% of its CPU time to the host. A quarter of the sites then missed the first round, which needs nearly all of the remaining time.
+
 ## The missed targets
 
-Three nodes of 4 cores, unless stated. [Performance](../docs/performance.md) has the ranges.
+These are of 0.4.0, on three nodes of 4 cores, unless stated. [Performance](../docs/performance.md) has the ranges.
 
 | Case | Target | Measured (runs) | Roofline | Remaining bottleneck | What was tried |
 |---|---|---|---|---|---|
