@@ -6,6 +6,7 @@ import re
 
 import pytest
 
+from protoblend.control.etcd.log import EtcdLog
 from protoblend.protocol.errors import ProblemError
 from tests.support.cluster import wait_until
 from tests.support.faults import disks
@@ -14,12 +15,12 @@ from tests.support.faults.scenarios import create_matrix
 from tests.support.operations import assert_receipts_exist, enroll_sites, run_round
 
 
-def shift_applied_index(directory, offset):
+def shift_applied_index(directory, offset, base_index=None):
     """The member then skips Raft entries, or applies them again."""
     path = directory / "etcd/member/snap/db"
     content, count = re.subn(
         rb"(?s)(?<=consistent_index)\0\0\0\0\0...",
-        lambda match: max(int.from_bytes(match[0]) + offset, 1).to_bytes(8),
+        lambda match: max((base_index or int.from_bytes(match[0])) + offset, 1).to_bytes(8),
         path.read_bytes(),
     )
     assert count
@@ -60,6 +61,28 @@ async def test_a_member_that_differs_is_never_used_and_is_replaced(create_cluste
     await cluster.wait_until_ready()
     for other in cluster.names:
         await asyncio.to_thread(assert_receipts_exist, config, tokens, receipts, other)
+
+
+@pytest.mark.parametrize("repeat_counts", [(4, 8), (8, 8)], ids=["all-differ", "log-differs"])
+async def test_members_become_equal_if_two_have_repeated_entries(create_cluster, repeat_counts):
+    """With equal counts, the majority's databases are not what a replay of the Raft log gives."""
+    cluster = await create_cluster()
+    config = cluster.local.cluster
+    tokens = await asyncio.to_thread(enroll_sites, config)
+    receipts = await asyncio.to_thread(run_round, config, tokens)
+    async with open_etcd_client(cluster, *cluster.names) as etcd:
+        log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 1)
+        for _ in range(10):
+            await log.write_filler()
+        raft_index = int((await etcd.call("maintenance/status", {}, dict))["raftIndex"])
+    await cluster.stop_nodes(*cluster.names)
+    for name, repeat_count in zip(cluster.names, repeat_counts, strict=False):
+        shift_applied_index(cluster.get_data_directory(name), -repeat_count, raft_index)
+    cluster.start_nodes(*cluster.names)
+    await cluster.wait_until_ready()
+    receipts += await asyncio.to_thread(run_round, config, tokens)
+    for name in cluster.names:
+        await asyncio.to_thread(assert_receipts_exist, config, tokens, receipts, name)
 
 
 async def test_a_removed_leader_leaves_etcd(create_cluster):

@@ -42,8 +42,12 @@ class _Range(msgspec.Struct):
     kvs: list[_Item] = []
 
 
+_NO_ITEMS = _Range(_Header(0))
+
+
 class Verdict(enum.Enum):
     EQUAL = enum.auto()
+    # This member must be replaced.
     DIFFERENT = enum.auto()
     # This member applies entries, but another differs, and no majority is known for either.
     SPLIT = enum.auto()
@@ -72,12 +76,12 @@ class MemberComparator:
             await own.call("kv/deleterange", {"key": ABSENT_KEY}, dict)
             is_applying, damaged = True, await self._read_damaged_items()
         except UnavailableError:
-            is_applying, damaged = False, _Range(_Header(0))
+            is_applying, damaged = False, _NO_ITEMS
         verdicts = [Verdict.EQUAL]
-        tasks = [
-            asyncio.create_task(_compare_pair(own, self._connect_member(node), damaged))
+        tasks = {
+            asyncio.create_task(_compare_pair(own, self._connect_member(node), damaged)): node
             for node in others
-        ]
+        }
         try:
             for task in asyncio.as_completed(tasks):
                 verdicts.append(await task)
@@ -88,9 +92,17 @@ class MemberComparator:
                 pending.cancel()
         if is_applying and verdicts.count(Verdict.EQUAL) >= majority_size:
             return Verdict.EQUAL
-        if verdicts.count(Verdict.DIFFERENT) >= majority_size:
+        if verdicts.count(Verdict.DIFFERENT) < majority_size:
+            is_split = is_applying and Verdict.DIFFERENT in verdicts
+            return Verdict.SPLIT if is_split else Verdict.UNKNOWN
+        if not is_applying:
             return Verdict.DIFFERENT
-        return Verdict.SPLIT if is_applying and Verdict.DIFFERENT in verdicts else Verdict.UNKNOWN
+        equal_nodes, different_nodes = (
+            [node for task, node in tasks.items() if task.result() is verdict]
+            for verdict in (Verdict.EQUAL, Verdict.DIFFERENT)
+        )
+        own_group = [self._own_address, *equal_nodes]
+        return await self._rank_groups(own_group, different_nodes, majority_size)
 
     async def ignores_leader(self, leader: NodeAddress) -> bool:
         """Return whether this member has no vote, although it can connect to `leader`'s member."""
@@ -102,6 +114,31 @@ class MemberComparator:
             )
             return False
         return True
+
+    async def _rank_groups(
+        self, own_group: list[NodeAddress], nodes: list[NodeAddress], majority_size: int
+    ) -> Verdict:
+        """`nodes` are a majority, and differ from `own_group`, but perhaps also from each other.
+
+        Without an equal majority, only one member of the smallest group is replaced at a time, so
+        that etcd keeps its quorum.
+        """
+        groups: list[list[NodeAddress]] = []
+        for node in nodes:
+            for group in groups:
+                member, other = self._connect_member(node), self._connect_member(group[0])
+                verdict = await _compare_pair(member, other)
+                if verdict is Verdict.UNKNOWN:
+                    return verdict
+                if verdict is Verdict.EQUAL:
+                    group.append(node)
+                    break
+            else:
+                groups.append([node])
+        if max(map(len, groups)) >= majority_size:
+            return Verdict.DIFFERENT
+        _, name = max((-len(group), node.name) for group in (own_group, *groups) for node in group)
+        return Verdict.DIFFERENT if name == self._own_address.name else Verdict.SPLIT
 
     async def _read_damaged_items(self) -> _Range:
         url = self._own_address.format_url(self._own_address.etcd_client_port)
@@ -115,7 +152,7 @@ class MemberComparator:
         return self._client.select_members(lambda: [node.format_url(node.etcd_client_port)])
 
 
-async def _compare_pair(own: EtcdClient, other: EtcdClient, damaged: _Range) -> Verdict:
+async def _compare_pair(own: EtcdClient, other: EtcdClient, damaged: _Range = _NO_ITEMS) -> Verdict:
     """Each read is linearizable, so equal members report revisions that never fall."""
     with contextlib.suppress(UnavailableError, CompactedError):
         earlier = await other.call("kv/range", {"key": ABSENT_KEY}, _Range)

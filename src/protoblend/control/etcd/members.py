@@ -1,5 +1,6 @@
 """etcd's membership and maintenance calls. Every method raises `UnavailableError` on failure."""
 
+import asyncio
 import re
 import time
 from collections.abc import Collection
@@ -8,12 +9,15 @@ from typing import NamedTuple
 import msgspec
 
 from protoblend.control.etcd.client import EtcdClient
+from protoblend.control.etcd.comparison import ABSENT_KEY
+from protoblend.control.etcd.process import ENTRIES_PER_SNAPSHOT
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 
 _STATUS_TIMEOUT_SECONDS = 2.0
 _TRANSFER_TIMEOUT_SECONDS = 2.0
 _DEFRAGMENT_TIMEOUT_SECONDS = 60.0
+_PADDING_BATCH_SIZE = 20
 
 
 class _Member(msgspec.Struct):
@@ -50,6 +54,7 @@ class MemberStatus(msgspec.Struct, rename="camel"):
     header: _Header
     leader: int = 0
     raft_term: int = 0
+    raft_index: int = 0
     is_learner: bool = False
     db_size: int = 0
     db_size_in_use: int = 0
@@ -154,6 +159,15 @@ class EtcdMembers:
             for url in member.peer_urls
         }
         return Learner(learner_id, result.header.cluster_id, peer_urls)
+
+    async def force_first_snapshot(self) -> None:
+        """Make the next learner get the leader's database, instead of a replay of the Raft log."""
+        while (await self.get_any_status()).raft_index <= ENTRIES_PER_SNAPSHOT:
+            calls = [
+                self._client.call("kv/deleterange", {"key": ABSENT_KEY}, dict)
+                for _ in range(_PADDING_BATCH_SIZE)
+            ]
+            await asyncio.gather(*calls)
 
     async def promote_member(self, status: MemberStatus) -> None:
         await self._change_members("promote", {"ID": status.header.member_id})

@@ -43,7 +43,7 @@ _CPUS_PER_THREAD = 4
 _QUOTA_BYTES = 8 << 30
 # A snapshot needs a new file, and etcd exits if it cannot write one. It keeps the entries since
 # the last in memory. See journal/bugs/bug-filling-program-stops-blends.md.
-_ENTRIES_PER_SNAPSHOT, _ENTRIES_PER_SNAPSHOT_ON_FULL_DISK = 5000, 100_000
+ENTRIES_PER_SNAPSHOT, _ENTRIES_PER_SNAPSHOT_ON_FULL_DISK = 5000, 100_000
 # A Go panic prints a stack for each goroutine after its message.
 _MAX_KEPT_LINE_COUNT = 5000
 # Inherited ETCD_* and proxy variables would override or break the flags.
@@ -120,7 +120,7 @@ class EtcdProcess:
             "pre-vote": "true",
             # It would refuse a learner while any voter is down. A rejoin proves the quorum itself.
             "strict-reconfig-check": "false",
-            "snapshot-count": _ENTRIES_PER_SNAPSHOT,
+            "snapshot-count": ENTRIES_PER_SNAPSHOT,
             "max-wals": RETAINED_FILE_COUNT,
             # The WAL makes a write durable, so the database can follow in larger batches.
             "backend-batch-interval": "500ms",

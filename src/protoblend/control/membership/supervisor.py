@@ -86,6 +86,8 @@ class Supervisor:
         # How many learners in a row have stopped before they answered with their identifiers.
         self._failed_learner_count = 0
         self._crash_count = 0
+        # If so, the others' databases may not be what a replay of their Raft log gives.
+        self._has_new_member_differed = False
         self._admission_time = time.monotonic() - _ADMISSION_INTERVAL_SECONDS
 
     async def supervise_member(self) -> None:
@@ -214,6 +216,8 @@ class Supervisor:
         await self._admission.backfill()
         # The program may have been replaced during a long backfill.
         await self._verify_program()
+        if self._has_new_member_differed:
+            await self._members.force_first_snapshot()
         await asyncio.to_thread(self._recorder.disk.delete_etcd_state)
         learner = await self._members.replace_own_member()
         try:
@@ -248,7 +252,7 @@ class Supervisor:
         etcd reads its identifier from any member. A stale one gives out that of the removed member,
         and a WAL with it can never join.
         """
-        recorder = self._recorder
+        recorder, is_replacement = self._recorder, learner_id is not None
         start_time = time.monotonic()
         process = EtcdProcess(self._bundle, recorder.disk.etcd_directory, peer_urls, is_new=is_new)
         self._process = process
@@ -292,6 +296,7 @@ class Supervisor:
             recorder.distrust_disk()
             await process.stop()
         if is_different:
+            self._has_new_member_differed |= is_replacement
             self._crash_count = _MAX_CRASH_COUNT
             self._set_waiting_reason("the etcd member's data differs from that of the majority")
         # A negative status means an external signal, which does not indicate damaged files.

@@ -15,16 +15,17 @@ VALUE = _append_checksum(KEY, bytes(1 << 20))
 DAMAGED_VALUE = b"\1" + VALUE[1:]
 NODES = [
     NodeAddress(name=name, host=name, port=1, peer_port=2, etcd_client_port=3, etcd_peer_port=4)
-    for name in "abc"
+    for name in "abcde"
 ]
 
 
-async def compare_members(call_member):
+async def compare_members(call_member, own_index=0, node_count=3):
     def select_members(get_urls):
         return SimpleNamespace(call=lambda *arguments: call_member(*get_urls(), *arguments))
 
     client = SimpleNamespace(select_members=select_members, call_member=call_member)
-    return await MemberComparator(client, NODES[0], lambda: NODES).compare_members()
+    comparator = MemberComparator(client, NODES[own_index], lambda: NODES[:node_count])
+    return await comparator.compare_members()
 
 
 @pytest.mark.parametrize(
@@ -70,3 +71,20 @@ async def test_a_member_without_a_leader_differs_only_if_its_last_commit_was_und
         return msgspec.convert({"header": {"revision": revision}, "kvs": [item]}, response_type)
 
     assert await compare_members(call_member) is expected
+
+
+@pytest.mark.parametrize(
+    ("revisions", "expected_initials"),
+    [("778", "EED"), ("877", "DEE"), ("789", "SSD"), ("78899", "DSSSS"), ("78999", "DDEEE")],
+)
+async def test_only_one_member_is_replaced_while_no_majority_is_equal(revisions, expected_initials):
+    revision_by_url = {
+        f"https://{node.name}:3": int(r) for node, r in zip(NODES, revisions, strict=False)
+    }
+
+    async def call_member(url, path, request, response_type, timeout_seconds=None):
+        return msgspec.convert({"header": {"revision": revision_by_url[url]}}, response_type)
+
+    count = len(revisions)
+    verdicts = [await compare_members(call_member, index, count) for index in range(count)]
+    assert "".join(verdict.name[0] for verdict in verdicts) == expected_initials
