@@ -39,10 +39,7 @@ class SampleUpdate:
         self.table, samples = content.label_table, content.model.sample_store.samples
         is_stated, recorded_times = find_stated_samples(self.table, samples), history.read_times()
         times = np.append(recorded_times, samples["time"][is_stated])
-        # A row that is far ahead of both the clock and the labels has a wrong time.
-        times = times[times < max(time.time(), label_time) + RETENTION_SECONDS]
-        # The start of the last 7 days of rows. A device may have been off for weeks since.
-        self.week_start = float(times.max(initial=-math.inf)) - RETENTION_SECONDS
+        self.week_start = _find_week_start(times, label_time)
         # A sample stands in for its row, which a restored device lacks.
         self._stated_samples = samples[["time", "key", "digest"]][
             is_stated & (samples["time"] >= self.week_start)
@@ -110,6 +107,19 @@ def label_new_rows(content: SiteContent, history: RowHistory, hours: Collection[
     update = SampleUpdate(content, history)
     rows = update.join_rows(periods)
     return update.apply_table(update.table, rows)
+
+
+def _find_week_start(row_times: Floats, label_time: float) -> float:
+    """Return the start of the last 7 days of rows. A device may have been off for weeks since.
+
+    A row that is ahead of the clock has a wrong time, unless most rows are. The clock is then
+    behind, and only a row that is far ahead of `label_time` too is wrong.
+    """
+    now = time.time()
+    if 2 * np.count_nonzero(row_times > now) <= len(row_times):
+        return min(float(row_times.max(initial=-math.inf)), now) - RETENTION_SECONDS
+    row_times = row_times[row_times < max(now, label_time) + RETENTION_SECONDS]
+    return float(row_times.max(initial=-math.inf)) - RETENTION_SECONDS
 
 
 def _list_hour_periods(hours: Floats) -> Floats:

@@ -228,6 +228,25 @@ def test_import_removes_no_label_from_before_the_last_seven_days(tmp_path, repla
         assert (START in get_labels(store), len(get_labels(store))) == (True, 3 - replace)
 
 
+@pytest.mark.parametrize("lead_days", [1, 6.9])
+@pytest.mark.parametrize("last_hour", [None, 158, 400])
+def test_future_row_does_not_shorten_the_period_that_an_import_replaces(
+    tmp_path, monkeypatch, lead_days, last_hour
+):
+    """Without `last_hour`, the import is that of `--undo`."""
+    monkeypatch.setattr(time, "time", lambda: START + 160 * 3600.0)
+    with open_store(tmp_path) as store:
+        record_rows(
+            store, [*range(START, START + 160 * 3600, 3600), time.time() + 86401 * lead_days]
+        )
+        add_labels(store, create_hour(0, 9), "staff.csv")
+        assert get_labels(store) == {START: 9}
+        starts = [START + 3600 * last_hour] if last_hour else []
+        labels = create_periods(starts, [3] * len(starts), None, 900, "staff.csv", True)
+        import_labels(store, labels)
+        assert START not in get_labels(store)
+
+
 def test_repeated_import_reverts_no_correction(store):
     for label, source in (7, "door.csv"), (3, "staff.csv"), (7, "door.csv"):
         add_labels(store, create_hour(50, label), source)
