@@ -68,3 +68,18 @@ Each ended with exit status 0.
 | Totals with an empty column of exits | Nobody left | An empty cell is 0 only for an event |
 
 Hours above 23 count from noon minus 12 hours, as GTFS defines them, so they stay distinct in the night that repeats an hour.
+
+## Intervals that have not ended
+
+A report for today may list the whole day. Since [statements reach later rows](label-statements.md), its zeros
+[labelled the rest of the day](bugs/bug-future-intervals-label-later-rows.md).
+
+| Option | Result |
+|---|---|
+| Label only rows that exist at the import, as 0.4.0 did | Loses a timetable, and a backlog. Still wrong if the import is hours after the export |
+| Drop the zeros after the last passage | Loses every lecture in progress, and every closed day |
+| **End a door counter's labels at the file's modification time** | Chosen. A time that is over 15 minutes before a passage is wrong, so the import's time or none is used |
+| The same for files of counts | A timetable is older than all its lines. So only the import's time counts there, and only for 3 or more adjacent periods with one count |
+
+A report that gets a new modification time hours after its export has the bytes of a room that nobody left. A device whose
+clock is behind the passages has no time to compare with. Both keep the wrong labels until the next import of that path.

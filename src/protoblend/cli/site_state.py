@@ -2,6 +2,7 @@
 
 import os
 import re
+import stat
 import time
 from datetime import UTC, datetime, tzinfo
 from pathlib import Path
@@ -134,6 +135,7 @@ def label_rows(
     import msgspec
 
     from protoblend.csv_input.records import open_csv
+    from protoblend.site.agent.future_lines import FileTimes
     from protoblend.site.agent.label_file import read_label_file
     from protoblend.site.agent.label_table import LabelOptions
     from protoblend.site.agent.repeated_hours import convert_to_wall_clock
@@ -187,9 +189,10 @@ def label_rows(
     )
     try:
         with open_csv(0 if input_path == "-" else input_path) as stream:
-            labels = read_label_file(
-                stream, columns, options, max_hold_seconds or DEFAULT_MAX_HOLD_SECONDS, row_zone
-            )
+            now, status = time.time(), os.stat(0 if input_path == "-" else input_path)
+            file_times = FileTimes(status.st_mtime if stat.S_ISREG(status.st_mode) else now, now)
+            hold_seconds = max_hold_seconds or DEFAULT_MAX_HOLD_SECONDS
+            labels = read_label_file(stream, columns, options, hold_seconds, row_zone, file_times)
     except ValueError as error:
         raise ExpectedError(f"{input_path}: {error}. No label was imported") from None
     source = input_path if input_path == "-" else ascii(os.path.abspath(input_path))

@@ -15,6 +15,11 @@ from protoblend.csv_input.outliers import find_misplaced_times
 from protoblend.csv_input.table import InvalidLine
 from protoblend.csv_input.times import TimeKind, format_time
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.site.agent.future_lines import (
+    FileTimes,
+    remove_future_balances,
+    remove_placeholders,
+)
 from protoblend.site.agent.label_table import LabelLine, LabelOptions, LabelTable
 from protoblend.site.agent.passages import compute_occupancy
 from protoblend.site.agent.repeated_hours import convert_to_wall_clock, resolve_repeated_times
@@ -45,11 +50,13 @@ def read_label_file(
     label_options: LabelOptions | None = None,
     max_hold_seconds: float = DEFAULT_MAX_HOLD_SECONDS,
     row_time_zone: tzinfo | None = None,
+    file_times: FileTimes | None = None,
 ) -> LabelPeriods:
     """Raises `ValueError` for a line without a valid time, since the previous label would hold on.
 
     A line with an invalid count only ends that label. `row_time_zone` is the true zone of a
-    sensor's times, which the agent has recorded as UTC.
+    sensor's times, which the agent has recorded as UTC. Without `file_times`, no line is in the
+    future.
     """
     label_options = label_options or LabelOptions()
     table = LabelTable(stream, options, label_options)
@@ -69,7 +76,7 @@ def read_label_file(
                 ends = starts + _find_lengths(-starts, np.median)
             if ends is not None and not label_options.is_cumulative:
                 _refuse_repeated_intervals(lines, starts)
-            indices, starts, ends, counts, errors = compute_occupancy(
+            indices, starts, ends, counts, errors, last_passage_time = compute_occupancy(
                 starts, ends, counts, label_options, options.time_zone
             )
             for index, error in errors.items():
@@ -84,6 +91,10 @@ def read_label_file(
         )
     except PeriodError as error:
         raise ValueError(f"line {lines[error.index].line_number}: {error.reason}") from None
+    if file_times and label_options.in_columns:
+        periods = remove_future_balances(periods, last_passage_time, file_times)
+    elif file_times:
+        periods = remove_placeholders(periods, file_times.import_time)
     if row_time_zone:
         wall_clock_periods = convert_to_wall_clock(periods.periods, row_time_zone)
         periods = msgspec.structs.replace(periods, periods=wall_clock_periods)

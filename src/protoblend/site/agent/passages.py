@@ -33,6 +33,8 @@ class Occupancy(NamedTuple):
     counts: NDArray[np.float64]
     # By the index of a line, why the balance is unknown from there.
     errors: dict[int, str]
+    # The start of the last line with a passage, or else of the first line.
+    last_passage_time: float
 
 
 def compute_occupancy(
@@ -72,6 +74,7 @@ def compute_occupancy(
             first_times = np.minimum(np.append(starts[0], read_times[:-1]), starts)
     days, first_days = (_find_days(t, options, time_zone) for t in (last_times, first_times))
     may_lack_exits = is_restart[is_last] & (first_times < starts - 1)
+    last_passage_time = float(starts[entries + exits > 0].max(initial=starts[0]))
     count = float(options.initial_count or 0)
     for index, change in enumerate((entries - exits).tolist()):
         is_new_day = index and days[index] != days[index - 1]
@@ -93,7 +96,7 @@ def compute_occupancy(
         starts = np.where(
             entries + exits > 0, ends - seconds.clip(max=_MAX_CLOSING_SECONDS), starts
         )
-    return Occupancy(order, starts, ends, counts, errors)
+    return Occupancy(order, starts, ends, counts, errors, last_passage_time)
 
 
 def _find_days(

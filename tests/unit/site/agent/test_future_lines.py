@@ -1,0 +1,101 @@
+"""A counter's report may have lines for intervals that had not ended at its export."""
+
+import io
+import os
+import time
+from datetime import UTC
+
+import numpy as np
+import pytest
+
+from protoblend import create_encoder
+from protoblend.csv_input.columns import ColumnOptions
+from protoblend.site.agent.future_lines import FileTimes
+from protoblend.site.agent.label_file import read_label_file
+from protoblend.site.agent.label_table import LabelOptions
+from protoblend.site.state.store import SiteStore
+from tests.support.cluster import run_cli
+
+START, STEP_SECONDS = 1_799_402_400, 900
+PASSAGES = LabelOptions(in_columns=["in"], out_columns=["out"])
+
+
+def format_report(header, cells, start=START):
+    starts = start + STEP_SECONDS * np.arange(len(cells))
+    lines = (f"{x},{x + STEP_SECONDS},{cell}\n" for x, cell in zip(starts, cells, strict=True))
+    return f"start,end,{header}\n" + "".join(lines)
+
+
+def read_labels(text, options, *steps):
+    """Return the labels and their end. That end and `steps` count intervals since `START`."""
+    file_times = FileTimes(*(START + STEP_SECONDS * step for step in steps))
+    columns = ColumnOptions(time_zone=UTC)
+    labels = read_label_file(io.StringIO(text), columns, options, file_times=file_times)
+    return labels.labels, (labels.periods[-1][1] - START) / STEP_SECONDS
+
+
+@pytest.mark.parametrize(
+    ("modification_step", "import_step", "expected"),
+    [
+        (4, 4, ([0, 2, 5, 5], 4)),
+        (3.5, 20, ([0, 2, 5], 3)),
+        # The last interval with passages is still open.
+        (2.5, 2.5, ([0, 2], 2)),
+        # One clock or both are wrong.
+        (-100, 4, ([0, 2, 5, 5], 4)),
+        (100, 4, ([0, 2, 5, 5], 4)),
+        (-100, -100, ([0, 2, 5, 5, 5, 5], 6)),
+    ],
+)
+@pytest.mark.parametrize("is_cumulative", [False, True])
+def test_balance_ends_at_the_export(modification_step, import_step, expected, is_cumulative):
+    entries = [0, 2, 5, 5, 5, 5] if is_cumulative else [0, 2, 3, 0, 0, 0]
+    text = format_report("in,out", [f"{count},0" for count in entries])
+    options = PASSAGES._replace(is_cumulative=is_cumulative)
+    assert read_labels(text, options, modification_step, import_step) == expected
+
+
+def test_balance_after_the_last_event_ends_at_the_export():
+    text = f"time,in,out\n{START},2,0\n{START + STEP_SECONDS},1,0\n"
+    assert read_labels(text, PASSAGES._replace(time_marks="event"), 1.5, 9) == ([2, 3], 1.5)
+
+
+def test_report_without_an_ended_interval_is_refused():
+    with pytest.raises(ValueError, match="before its first interval ended"):
+        read_labels(format_report("in,out", ["2,0", "0,0"]), PASSAGES, 0.5, 0.5)
+
+
+@pytest.mark.parametrize(
+    ("counts", "import_step", "expected_end"),
+    [
+        ([3, 8, 0, 0, 0], 1.5, 1.5),
+        ([3, 8, 8, 8, 8], 2, 2),
+        ([3, 0, 0, 0, 0], 1.5, 1),
+        # These are timetables.
+        ([3, 8, 0, 0, 4], 1.5, 5),
+        ([3, 8, 8, 0, 0], 2.5, 5),
+        ([8, 8, 8, 8, 8], -1, 5),
+        ([3, 8, 8, 8, 8], 9, 5),
+    ],
+)
+def test_future_periods_with_one_count_are_placeholders(counts, import_step, expected_end):
+    text = format_report("label", counts)
+    assert read_labels(text, LabelOptions(), 0.5, import_step)[1] == expected_end
+
+
+def test_command_labels_no_row_after_the_modification_of_a_report(tmp_path):
+    start = int(time.time()) - 8 * STEP_SECONDS
+    times = start + 300.0 * np.arange(24)
+    with SiteStore(tmp_path / "state") as store:
+        store.set_encoder(create_encoder(8))
+        store.save()
+        store.row_history.add_rows(np.random.default_rng(0).normal(size=(24, 8)), times)
+        store.row_history.sync_rows()
+    path = tmp_path / "door.csv"
+    path.write_text(format_report("in,out", ["8,0", *15 * ["0,0"]], start))
+    os.utime(path, 2 * (start + 2 * STEP_SECONDS,))
+    options = "--in-column", "in", "--out-column", "out", "--state", tmp_path / "state"
+    run_cli("site", "label", path, *options)
+    with SiteStore(tmp_path / "state") as store:
+        assert sorted(store.model.get_samples()[2]) == times[3:6].tolist()
+        assert not store.label_table.find_stated_periods(np.array([[times[6], np.inf]])).any()
