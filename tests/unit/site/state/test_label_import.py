@@ -220,7 +220,11 @@ def test_time_that_the_clock_passes_twice_gives_no_sample(
 
 
 @pytest.mark.parametrize("replace", [False, True])
-def test_import_removes_no_label_from_before_the_last_seven_days(tmp_path, replace):
+@pytest.mark.parametrize("is_clock_behind", [False, True])
+def test_import_removes_no_label_from_before_the_last_seven_days(
+    tmp_path, monkeypatch, replace, is_clock_behind
+):
+    monkeypatch.setattr(time, "time", lambda: START + (-1 if is_clock_behind else 23) * 86400.0)
     with open_store(tmp_path) as store:
         for hour in 0, 22 * 24, 22 * 24 + 1:
             record_rows(store, [START + 3600 * hour])
