@@ -56,6 +56,8 @@ class Stages(NamedTuple):
     bounds_pair_scales: bool = False
     # A labelled site with enough peers of its room type takes none of another type.
     excludes_other_types: bool = False
+    # A feature in small units gets masking noise of its own size, not that of the median feature.
+    masks_in_own_units: bool = False
 
 
 STAGES = {1: Stages()}
@@ -90,5 +92,8 @@ STAGES[5] = STAGES[4]._replace(
     caps_support=True,
 )
 STAGES[6] = STAGES[5]._replace(
-    separates_small_cohorts=True, bounds_pair_scales=True, excludes_other_types=True
+    separates_small_cohorts=True,
+    bounds_pair_scales=True,
+    excludes_other_types=True,
+    masks_in_own_units=True,
 )

@@ -65,12 +65,11 @@ def compute_class_medians(prototypes, sample_counts):
     return medians
 
 
-def compute_feature_scales(prototypes, reliabilities, overlap_penalty):
+def compute_variances(prototypes, reliabilities, overlap_penalty):
     nearest = compute_pooled_distances(prototypes, reliabilities, overlap_penalty).argmin(axis=1)
     terms = reliabilities * reliabilities[nearest]
     squares = np.einsum("ic,icd->id", terms, (prototypes - prototypes[nearest]) ** 2)
-    variances = compute_lower_median(squares / terms.sum(axis=1, keepdims=True))
-    return np.sqrt(variances + compute_lower_median(variances))
+    return compute_lower_median(squares / terms.sum(axis=1, keepdims=True))
 
 
 def compute_offset_shares(scaled, scaled_medians, reliabilities):
@@ -145,7 +144,8 @@ def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
     sample = np.arange(sample_size) * site_count // sample_size
     reliabilities = sample_counts / (sample_counts + parameters.half_weight_samples)
     penalty = parameters.overlap_penalty
-    feature_scales = compute_feature_scales(prototypes[sample], reliabilities[sample], penalty)
+    variances = compute_variances(prototypes[sample], reliabilities[sample], penalty)
+    feature_scales = np.sqrt(variances + compute_lower_median(variances))
     scaled = prototypes / feature_scales
     medians = compute_class_medians(scaled, sample_counts)
     magnitudes = ((scaled - medians) ** 2).sum(axis=2)
@@ -181,5 +181,7 @@ def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
         blend = calibrate_blend(blend, support[site], *own, feature_scales, is_offset_only)
         blends[site, is_filled] = blend[is_filled]
         norms = compute_mask_norms(weights, scaled, sample_counts, fleet_scale)
-        mask_variances[site] = np.outer(norms, feature_scales**2) / len(feature_scales)
+        mask_variances[site] = np.outer(norms, np.minimum(feature_scales**2, 5 * variances)) / len(
+            variances
+        )
     return blends, round_support(support), mask_variances

@@ -131,6 +131,7 @@ def test_digest_of_version_6_depends_on_step(monkeypatch, owner, name, replaceme
     assert golden.compute_golden_digest(6) != golden.GOLDEN_DIGESTS[6]
 
 
-def test_digest_of_version_6_depends_on_excluded_types(monkeypatch):
-    monkeypatch.setitem(STAGES, 6, STAGES[6]._replace(excludes_other_types=False))
+@pytest.mark.parametrize("stage", ["excludes_other_types", "masks_in_own_units"])
+def test_digest_of_version_6_depends_on_stage(monkeypatch, stage):
+    monkeypatch.setitem(STAGES, 6, STAGES[6]._replace(**{stage: False}))
     assert golden.compute_golden_digest(6) != golden.GOLDEN_DIGESTS[6]

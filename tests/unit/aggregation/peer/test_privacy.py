@@ -92,6 +92,20 @@ def test_differences_between_classes_of_one_holder_are_masked(site_count, tags):
         assert errors.min() > MIN_ERROR if masking else errors.max() < 1e-5
 
 
+def test_noise_of_each_feature_follows_its_own_unit():
+    prototypes, _ = generate_fleet(2, 16, cohort_count=1)
+    units = np.logspace(-4, 4, 16, dtype=np.float32)
+    sample_counts = np.full((2, 21), 50)
+    sample_counts[1, 8:] = 0
+    uploads = build_uploads(prototypes * units, sample_counts)
+    exact, masked = (
+        compute_blends(uploads, parameters={"masking": masking})[format_site_id(1)].get_prototypes()
+        for masking in (0, 1)
+    )
+    errors = compute_rms(((masked - exact)[8:] / units).T)
+    assert 0.01 < errors.min() <= errors.max() < 1
+
+
 def test_noise_is_the_same_for_every_site_and_independent_for_another_amplitude():
     prototypes, sample_counts = generate_fleet(30, 512, cohort_count=1)
     sample_counts[:, :20], sample_counts[:, 20] = 50, 50 * np.eye(30)[0]

@@ -41,6 +41,7 @@ class Fleet(NamedTuple):
     parameters: PeerParameters
     scale: float
     feature_weights: Rows
+    noise_weights: Rows
     class_masks: NDArray[np.int32]
     # `[class, site]` of _HOLDER_DTYPE.
     holders: NDArray[np.void]
@@ -78,6 +79,7 @@ def describe_fleet(
         widen_cutoff(parameters, statistics.fleet_scale, statistics.typical_distance),
         statistics.fleet_scale if has_scale else 0.0,
         np.minimum(rows.quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),
+        np.minimum(statistics.noise_weights, MAX_FLOAT32).astype(np.float32),
         table.class_masks.astype(np.int32),
         holders,
         rows,

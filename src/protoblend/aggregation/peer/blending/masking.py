@@ -73,6 +73,7 @@ def mask_class(
     is_suspect: bool,
     is_checked: bool,
     feature_weights: Rows,
+    noise_weights: Rows,
     is_bounded: bool,
 ) -> None:
     """Add uniform noise to the blended `row` of `label`. `records` are its main holder's.
@@ -103,12 +104,12 @@ def mask_class(
     for index in range(dimension):
         counter = seed + np.uint64(index) * _COUNTER_STEP
         if not is_bounded:
-            noise = np.int64(mix_bits(counter)) * amplitude / feature_weights[index]
+            noise = np.int64(mix_bits(counter)) * amplitude / noise_weights[index]
         else:
             magnitude = abs(np.float64(prototype[index]))
             min_amplitude = strength * min_share * magnitude * 2.0**-63
             noise = _draw_noise(
-                counter, max(amplitude / feature_weights[index], min_amplitude), magnitude
+                counter, max(amplitude / noise_weights[index], min_amplitude), magnitude
             )
         row[index] = max(min(row[index] + noise, MAX_FLOAT32), -MAX_FLOAT32)
 

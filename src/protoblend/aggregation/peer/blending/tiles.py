@@ -292,6 +292,7 @@ def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Wor
                 work.is_suspect[label, query, rank],
                 is_checked,
                 fleet.feature_weights,
+                fleet.noise_weights,
                 fleet.stages.bounds_masking,
             )
     own_rows = OwnRows(own.addresses[query], own.reliabilities[query], own.inverse_counts[query])

@@ -42,6 +42,8 @@ _COARSE_PRECISIONS: tuple[Precision, ...] = ("narrow", "coarse")
 _BLOCK_SIZE = 2048
 # Of up to four sites, one does not set the scale if it is this many times as far as the others.
 _REMOTE_PEER_RATIO = 64.0
+# For the masking noise, the median variance adds at most this multiple of a feature's own.
+_MAX_NOISE_RATIO = 4.0
 
 
 class SpaceStatistics(NamedTuple):
@@ -55,6 +57,8 @@ class SpaceStatistics(NamedTuple):
     fleet_scale: float
     # The median distance between sampled sites.
     typical_distance: float
+    # The masking noise is even once each feature is multiplied by these.
+    noise_weights: Floats
 
 
 def estimate_space_statistics(
@@ -63,7 +67,15 @@ def estimate_space_statistics(
     """Quantize the space with as few bits as resolve its distances, and measure its scale."""
     sample = sample_evenly(signatures.peers, _SAMPLE_SIZE)
     centers = signatures.compute_medians(signatures.peers).astype(np.float64)
-    feature_weights, ranks = _compare_sample(signatures, sample, centers, parameters)
+    variances, ranks = _compare_sample(signatures, sample, centers, parameters)
+    # Without weights, the features with the largest units would decide every distance.
+    median = compute_lower_median(variances[variances > 0], default=1.0)
+    feature_weights = noise_weights = 1 / np.sqrt(variances + median)
+    if signatures.stages.masks_in_own_units and variances.any():
+        with np.errstate(divide="ignore"):
+            noise_weights = 1 / np.sqrt(
+                variances + np.minimum(median, _MAX_NOISE_RATIO * variances)
+            )
     sample = sample[np.argsort(ranks)]
 
     def build_statistics(precision: Precision) -> tuple[SpaceStatistics, bool]:
@@ -89,7 +101,7 @@ def estimate_space_statistics(
         errors = np.square(peer_rows.scales[sample].max(axis=1)) * (signatures.dimension / 12)
         resolved_count = np.count_nonzero(errors <= _MAX_COARSE_ERROR * bandwidths)
         statistics = SpaceStatistics(
-            sample, peer_rows, panels, nearest_samples, fleet_scale, typical_distance
+            sample, peer_rows, panels, nearest_samples, fleet_scale, typical_distance, noise_weights
         )
         return statistics, bool(resolved_count >= _COARSE_SITE_SHARE * len(sample))
 
@@ -170,13 +182,13 @@ def _compare_pairs(
 def _compare_sample(
     signatures: Signatures, sample: Integers, centers: Floats, parameters: rule.PeerParameters
 ) -> tuple[Floats, Integers]:
-    """Return the feature weights and the sites' ranks, from the distances within `sample`."""
+    """Return the features' variances and the sites' ranks, from the distances within `sample`."""
     quantizer = create_quantizer(centers, np.ones(signatures.dimension), "fine")
     keys = _compare_pairs(signatures, sample, quantizer, parameters)
     ranks = np.full(len(keys), -1)
     _rank_sites(keys, np.full(len(keys), NO_PEER_KEY), ranks)
     rows = signatures.rows.select_sites(sample)
-    return _weigh_features(signatures, rows, keys), ranks
+    return _estimate_variances(signatures, rows, keys), ranks
 
 
 @compile_kernel
@@ -195,11 +207,8 @@ def _rank_sites(keys: Integers, distances: Integers, ranks: Integers) -> None:
             distances[key & SITE_MASK] = min(distances[key & SITE_MASK], key)
 
 
-def _weigh_features(signatures: Signatures, sample: SiteRows, keys: Integers) -> Floats:
-    """Return 1 over each feature's spread between nearest neighbors in `sample`.
-
-    Otherwise the features with the largest units would decide every distance.
-    """
+def _estimate_variances(signatures: Signatures, sample: SiteRows, keys: Integers) -> Floats:
+    """Return each feature's median squared difference between nearest neighbors in `sample`."""
     nearest_keys = keys.min(axis=1, initial=NO_PEER_KEY)
     sites = np.flatnonzero(nearest_keys < NO_PEER_KEY)
     others, dimension = nearest_keys[sites] & SITE_MASK, signatures.dimension
@@ -207,8 +216,7 @@ def _weigh_features(signatures: Signatures, sample: SiteRows, keys: Integers) ->
     _pool_squares(sample.addresses, sample.weights, sites, others, squares)
     if signatures.stages.bounds_pair_scales:
         bound_pair_squares(sample.addresses, sites, others, squares)
-    variances = np.zeros(dimension) + compute_lower_median(squares, default=0.0)
-    return 1 / np.sqrt(variances + compute_lower_median(variances[variances > 0], default=1.0))
+    return np.zeros(dimension) + compute_lower_median(squares, default=0.0)
 
 
 @compile_kernel
