@@ -19,8 +19,8 @@ The slots had also bounded the commits, by accident. Without them, every site of
 commit its proposal after the same read. So at most 2 proposals and 16 joins are committed at once, a
 proposal is checked again when its turn comes, and a call that has ended meanwhile commits nothing.
 
-Front ends now buffer these bodies before the token is checked. An earlier fix had rejected that,
-but `ClientLimits` has since bounded the buffers of all anonymous connections together.
+At first, front ends buffered both bodies before the token was checked. For definitions, that was
+[a bug](bugs/bug-definition-is-read-before-its-token.md).
 
 **Measured** with 150,000 enrolled sites, three nodes with one front end each, and 600 clients in a
 closed loop for 6 s, all on two cores. CPU time is that of all node processes, for each answer. Each

@@ -17,7 +17,7 @@ from protoblend.protocol.uploads import (
     encode_canonical,
     validate_algorithm_version,
 )
-from protoblend.serving.http import inputs
+from protoblend.serving.http import bodies, inputs
 from protoblend.serving.http.connection import Request
 from protoblend.serving.ipc import messages
 from protoblend.serving.ipc.payload_buffer import PayloadHandle
@@ -70,12 +70,10 @@ def decode_request(
     request: Request, expected: messages.ContentRequest
 ) -> tuple[Upload, bytes, bytes]:
     """Return the upload, its canonical form and its digest. Raises `ProblemError`."""
-    encoding = request.get_header(b"content-encoding", "identity")
-    body = inputs.decode_body(b"".join(request.chunks), encoding)
+    body = bodies.decode_body(request)
     if expected.base_payload is not None:
         body = decode_delta(body, expected.base_payload)
-    content_type = request.get_header(b"content-type", "application/octet-stream")
-    upload = decode_upload(body, content_type.partition(";")[0].strip().lower())
+    upload = decode_upload(body, bodies.get_media_type(request))
     payload = encode_canonical(upload)
     digest = compute_digest(payload)
     if parse_upload_digest(request) not in (None, digest):

@@ -91,6 +91,8 @@ class AcceptingState:
             case messages.Refuse():
                 check_refusal(query.failure)
                 request.send_response(query.failure.code.status, {})
+            case messages.CheckToken():
+                handle_reply(messages.TokenAccepted())
             case messages.ProbeUpload() | messages.PutDigest():
                 handle_reply(messages.ContentRequest(2, query.base and BASE))
             case _:

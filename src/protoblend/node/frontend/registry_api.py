@@ -14,7 +14,7 @@ from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.joins import JOIN_TOKEN_PATTERN, JoinRequest
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import validate_media_type
-from protoblend.serving.http import inputs
+from protoblend.serving.http import bodies, inputs
 from protoblend.serving.http.connection import Request
 from protoblend.serving.http.responses import choose_media_type, encode_message
 from protoblend.serving.ipc import messages
@@ -33,9 +33,19 @@ class RegistryApi:
         self._refuse_request = refuse_request
 
     def define_space(self, request: Request, site_id: str) -> None:
+        """As with an upload, an unknown connection's body is read once its token is accepted."""
+        if request.connection.is_trusted:
+            self._read_definition(request, site_id)
+        else:
+            query = messages.CheckToken()
+            self._state.send_call(
+                request, site_id, query, lambda _: self._read_definition(request, site_id)
+            )
+
+    def _read_definition(self, request: Request, site_id: str) -> None:
         try:
-            validate_media_type(_get_media_type(request))
-            proposal = self._read_message(request, SpaceDefinition, self.define_space, site_id)
+            validate_media_type(bodies.get_media_type(request))
+            proposal = self._read_message(request, SpaceDefinition, self._read_definition, site_id)
         except ProblemError as error:
             request.discard_body()
             self._refuse_request(request, site_id, error)
@@ -44,6 +54,7 @@ class RegistryApi:
                 self._send_query(request, site_id, messages.ProposeDefinition(proposal))
 
     def join_site(self, request: Request, site_id: str) -> None:
+        """The body precedes authentication, because its secret can stand in for the token."""
         scheme, _, token = request.get_header(b"authorization").partition(" ")
         if scheme.lower() != "bearer" or not re.search(JOIN_TOKEN_PATTERN, token := token.strip()):
             request.discard_body()
@@ -68,20 +79,15 @@ class RegistryApi:
         site_id: str,
     ) -> _Message | None:
         """Return None if the body is incomplete. Its progress then calls `handler` again."""
-        inputs.validate_body_size(int(request.headers.get(b"content-length", 0)))
-        inputs.validate_body_size(request.body_size_bytes)
-        if not request.is_body_complete:
-            if request.is_body_late:
-                raise inputs.create_body_timeout_error()
-            request.send_continue()
+        bodies.validate_declared_size(request)
+        if not bodies.check_body_progress(request):
             request.on_body_progress = functools.partial(
                 self._state.run_step, request, handler, request, site_id
             )
             return None
-        encoding = request.get_header(b"content-encoding", "identity")
-        body = inputs.decode_body(b"".join(request.chunks), encoding)
+        body = bodies.decode_body(request)
         request.discard_body()
-        return inputs.decode_message(body, _get_media_type(request), message_type)
+        return inputs.decode_message(body, bodies.get_media_type(request), message_type)
 
     def _send_query(self, request: Request, site_id: str, query: messages.Query) -> None:
         def send_response(reply: messages.DefinitionReply | messages.JoinReply) -> None:
@@ -90,8 +96,3 @@ class RegistryApi:
             request.send_response(200, {"Content-Type": media_type}, body)
 
         self._state.send_call(request, site_id, query, send_response)
-
-
-def _get_media_type(request: Request) -> str:
-    content_type = request.get_header(b"content-type", "application/octet-stream")
-    return content_type.partition(";")[0].strip().lower()

@@ -11,7 +11,7 @@ from protoblend.ingest.admission import UploadAdmission
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER, Receipt
-from protoblend.serving.http import inputs
+from protoblend.serving.http import bodies, inputs
 from protoblend.serving.http.connection import Request
 from protoblend.serving.http.responses import choose_media_type, encode_message
 from protoblend.serving.ipc import messages
@@ -55,7 +55,7 @@ class UploadApi:
         else:
             self._admission.admit_upload(site_id, self._socket_delay_seconds, status.closes_at)
         try:
-            inputs.validate_body_size(int(request.headers.get(b"content-length", 0)))
+            bodies.validate_declared_size(request)
             base = upload_content.parse_base_upload(request)
             digest = upload_content.parse_upload_digest(request)
         except ProblemError as error:
@@ -83,11 +83,7 @@ class UploadApi:
         """Send the upload if its body is complete, or else when it is."""
         site_id, round_number, sequence = key
         try:
-            inputs.validate_body_size(request.body_size_bytes)
-            if not request.is_body_complete:
-                if request.is_body_late:
-                    raise inputs.create_body_timeout_error()
-                request.send_continue()
+            if not bodies.check_body_progress(request):
                 request.on_body_progress = functools.partial(
                     self._state.run_step, request, self._read_upload, request, key, expected
                 )

@@ -63,6 +63,8 @@ class Dispatcher:
                 self._ingest.probe_upload(call, query)
             case messages.GetReceipt() as query:
                 self._ingest.get_receipt(call, query)
+            case messages.CheckToken():
+                call.send_reply(messages.TokenAccepted())
             case messages.ProposeDefinition() as query:
                 self._registry.define_space(call, query.proposal)
             case messages.Refuse() as query:

@@ -93,6 +93,10 @@ class GetReceipt(_Message):
     sequence: int
 
 
+class CheckToken(_Message):
+    """Precedes the read of a body. Answered by `TokenAccepted`."""
+
+
 class ProposeDefinition(_Message):
     """Answered by `DefinitionReply`."""
 
@@ -112,7 +116,16 @@ class Refuse(_Message):
     failure: Failure
 
 
-Query = ProbeUpload | PutUpload | PutDigest | GetReceipt | ProposeDefinition | JoinSite | Refuse
+Query = (
+    ProbeUpload
+    | PutUpload
+    | PutDigest
+    | GetReceipt
+    | CheckToken
+    | ProposeDefinition
+    | JoinSite
+    | Refuse
+)
 
 
 class Call(_Message):
@@ -158,6 +171,10 @@ class QueueFull(_Message):
     """Answers an upload that would wait too long for its write."""
 
 
+class TokenAccepted(_Message):
+    pass
+
+
 class DefinitionReply(_Message):
     message: SpaceDefinition
 
@@ -166,7 +183,15 @@ class JoinReply(_Message):
     message: JoinResponse
 
 
-Reply = ContentRequest | ReceiptReply | QueueFull | DefinitionReply | JoinReply | Failure
+Reply = (
+    ContentRequest
+    | ReceiptReply
+    | QueueFull
+    | TokenAccepted
+    | DefinitionReply
+    | JoinReply
+    | Failure
+)
 
 
 class Response(_Message):

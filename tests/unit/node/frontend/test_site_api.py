@@ -9,10 +9,12 @@ from protoblend.node.frontend.state_client import StateClient
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.joins import JoinResponse, create_join_token
 from protoblend.routes.openapi import OPERATIONS
+from protoblend.serving.http import inputs
 from protoblend.serving.ipc import messages
 from tests.support.http_connection import open_connection
 
 FLEET_ROUTES = [item.route for item in OPERATIONS.values() if item.token in ("site", "join", "any")]
+DEFINITION = msgspec.json.encode({"space": "a", "subject": "columns", "value": "b"})
 
 
 def start_request(route, body=b"{}", sent_size_bytes=None):
@@ -40,12 +42,24 @@ async def test_no_route_that_a_whole_fleet_calls_is_forwarded(route):
     assert results == [True]
 
 
-async def test_a_stalled_definition_costs_no_call_until_its_body_is_complete():
-    body = msgspec.json.encode({"space": "a", "subject": "columns", "value": "b"})
-    state, connection, *_ = start_request(OPERATIONS["define_space"].route, body, 5)
-    connection.data_received(body[5:-1])
+@pytest.mark.parametrize("sent_size_bytes", [5, None])
+async def test_a_definition_with_an_invalid_token_is_refused_unread(monkeypatch, sent_size_bytes):
+    monkeypatch.setattr(inputs, "decode_body", decode_body := Mock(return_value=DEFINITION))
+    route = OPERATIONS["define_space"].route
+    state, _, transport, _ = start_request(route, DEFINITION, sent_size_bytes)
+    failure = messages.Failure.from_error(ProblemError(ErrorCode.UNAUTHORIZED, ""))
+    state._handle_message(messages.Response(0, failure))
+    assert transport.output.startswith(b"HTTP/1.1 401")
+    decode_body.assert_not_called()
+
+
+async def test_a_stalled_definition_holds_no_call_until_its_body_is_complete():
+    state, connection, *_ = start_request(OPERATIONS["define_space"].route, DEFINITION, 5)
+    state._handle_message(messages.Response(0, messages.TokenAccepted()))
+    state.channel.reset_mock()
+    connection.data_received(DEFINITION[5:-1])
     state.channel.send_message.assert_not_called()
-    connection.data_received(body[-1:])
+    connection.data_received(DEFINITION[-1:])
     state.channel.send_message.assert_called_once()
     assert state.channel.send_message.call_args.args[0].query.proposal.value == "b"
 
