@@ -26,7 +26,7 @@ class CurrentRound(msgspec.Struct, frozen=True):
     seconds_until_close: float
     # Decides which upload fields the round accepts. A node that omits it supports only version 1.
     algorithm_version: int = 1
-    # How long the node took for the blends of the previous close.
+    # How long the node usually takes for the blends of a close.
     expected_blend_seconds: float = 0.0
     # Since the previous round closed, which an operator can do early. Zero if unknown.
     seconds_since_close: float = 0.0

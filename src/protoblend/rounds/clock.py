@@ -52,7 +52,7 @@ class RoundClock:
         save_timer: Callable[[RoundTimer], object] = lambda timer: None,
     ) -> None:
         """`saved_timer` is the last that an earlier process passed to `save_timer`."""
-        # How long this node took to deliver the blends of the previous close.
+        # How long this node usually takes to deliver the blends of a close.
         self.delivery_seconds = 0.0
         self._follower = follower
         self._heartbeats = heartbeats

@@ -58,6 +58,8 @@ class SiteLifecycle:
         self._shared_outage_deadline = -math.inf
         # The last times at which `is_delivering` was false before it became true, and was true.
         self._delivery_start_time = self._delivery_end_time = self._idle_time = time.monotonic()
+        # Of the latest two deliveries, and the round of the second.
+        self._delivery_durations, self._delivered_round = (0.0, 0.0), 0
 
     def is_delivering(self) -> bool:
         """Whether a close is due, or this node has yet to compute or send blends of the last."""
@@ -170,10 +172,15 @@ class SiteLifecycle:
             self._delivery_start_time, self._delivery_end_time = self._idle_time, now
             # Answering the watches of a node that has finished would delay this node's blends.
             return frozenset(node.address.url for node in nodes)
-        self._idle_time = now
         own_seconds = self._delivery_end_time - self._delivery_start_time
-        self._clock.delivery_seconds = round(max(own_seconds, self._estimate_delivery_seconds()), 2)
+        round_number = self._compute.computed_round
+        if self._delivery_end_time > self._idle_time and round_number != self._delivered_round:
+            self._delivery_durations = self._delivery_durations[1], own_seconds
+            self._delivered_round = round_number
+        self._idle_time = now
+        # Sites pace their next round by this, so a fault during one delivery must not raise it.
+        expected_seconds = max(min(self._delivery_durations), self._estimate_delivery_seconds())
+        self._clock.delivery_seconds = round(expected_seconds, 2)
         if now > self._delivery_end_time + own_seconds + _LATE_NODE_MARGIN_SECONDS:
             return frozenset()
-        round_number = self._compute.computed_round
         return frozenset(node.address.url for node in nodes if node.computed_round < round_number)

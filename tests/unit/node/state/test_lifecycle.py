@@ -73,7 +73,22 @@ async def test_a_node_counts_as_computing_until_it_finishes_or_is_late(node):
         finished.computed_round = 2
     assert (await node.get_status(10)).urls == {"c"}
     assert (await node.get_status(2)).urls == set()
-    assert node.delivery_seconds == 10
+
+
+async def test_one_slow_delivery_does_not_raise_the_expected_blend_time(node):
+    """The third includes a pause of 80 s, and the last three are those of a larger fleet."""
+    results = []
+    for round_number, seconds in enumerate([2, 3, 80, 3, 12, 11, 12], 2):
+        await node.get_status(100)
+        node.state.newest_closed_round = round_number
+        await node.get_status(seconds)
+        node.computed_round = round_number
+        await node.get_status(1)
+        # A later backlog of blends is no delivery of its own.
+        for node.has_backlog in (True, False):
+            await node.get_status(0.25)
+        results.append(node.delivery_seconds)
+    assert results == [0, 2, 3, 3, 3, 11, 11]
 
 
 @pytest.mark.parametrize(
