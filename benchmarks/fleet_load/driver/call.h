@@ -67,7 +67,8 @@ class Call : public std::enable_shared_from_this<Call> {
         int node = plan.choose_node(list_busy_nodes());
         bool may_hedge =
             !get_options().is_plain && !(request.kind == "upload" && client.is_uplink_slow);
-        if (node >= 0 && (get_options().is_plain || client.may_start_attempt()) &&
+        bool has_many_nodes = client.ranking.has_many_nodes(list_busy_nodes());
+        if (node >= 0 && (get_options().is_plain || has_many_nodes || client.may_start_attempt()) &&
             running.size() < (may_hedge ? MAX_PARALLEL_ATTEMPTS : 1)) {
             counters["hedge " + std::string(request.kind)] += !running.empty();
             plan.record_start(node);
@@ -94,9 +95,15 @@ class Call : public std::enable_shared_from_this<Call> {
     Task wait_for_hedge() {
         Nodes nodes = list_busy_nodes();
         bool has_trigger = trigger && !nodes.empty();
+        bool is_previous = get_options().is_previous_release;
+        if (nodes.empty() && !is_previous) co_return co_await Wait(MIN_HEDGE_DELAY_SECONDS);
         if (!(has_trigger && client.ranking.is_connected(nodes.back()))) {
-            co_await Wait(get_hedge_delay(nodes));
-            if (!(has_trigger && running.back().second->is_sent())) co_return true;
+            int step_count = has_trigger && !is_previous ? 10 : 1;
+            double step_seconds = get_hedge_delay(nodes) / step_count;
+            do {
+                if (!step_count--) co_return true;
+                co_await Wait(step_seconds);
+            } while (!(has_trigger && running.back().second->is_sent()));
             client.ranking.record_connection(nodes.back());
         }
         co_return co_await trigger(nodes);
@@ -109,7 +116,9 @@ class Call : public std::enable_shared_from_this<Call> {
         int next_node = plan.choose_node(nodes);
         bool needs_handshake = (next_node >= 0 && !ranking.is_connected(next_node)) ||
                                (!nodes.empty() && !ranking.is_connected(nodes.back()));
-        if (nodes.size() > 1 || (!nodes.empty() && next_node >= 0 && ranking.is_suspect(next_node)))
+        if ((nodes.size() > 1 &&
+             (ranking.is_connected(nodes.back()) || !ranking.has_many_nodes(nodes))) ||
+            (!nodes.empty() && next_node >= 0 && ranking.is_suspect(next_node)))
             seconds = std::max(MIN_SECOND_HEDGE_DELAY_SECONDS, nodes.size() * seconds);
         return seconds + needs_handshake * std::clamp(ranking.get_reconnection_seconds(), 1.0,
                                                       HANDSHAKE_TIMEOUT_SECONDS);

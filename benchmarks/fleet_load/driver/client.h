@@ -191,6 +191,9 @@ class Client {
         else if (response.status < 500)
             ranking.record_answer(node, response.get_header("Protoblend-Owners"));
         else if (response.get_header("Connection") == "close") ranking.record_disconnection(node);
+        else if (!get_options().is_previous_release &&
+                 !response.get_header("Protoblend-Retry-Here").empty())
+            ranking.record_connection(node);
         if (is_shed(response)) ranking.record_overload();
         if (is_shed(response) || response.code == "connect_timeout") congestion_time = get_time();
     }

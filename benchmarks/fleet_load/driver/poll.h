@@ -139,6 +139,7 @@ class BlendPoll {
             if (remaining <= 0) co_return true;
             co_await Wait(std::min(std::max(1.0, silence / 2) - held, remaining + 0.01));
         }
+        if (ranking.get_reconnection_seconds() && std::isinf(late)) late = 0;
         limit = std::clamp(std::max(late, 2 * ranking.get_reconnection_seconds()), 5.0, 20.0);
         double delay = std::max(0.0, limit - get_silence());
         double max_seconds = std::min(

@@ -25,7 +25,9 @@ class Ranking {
     Nodes rank_nodes() const {
         Nodes nodes = order;
         std::ranges::sort(nodes, {}, [&](int node) {
+            bool ranks_by_failure = !is_suspect(node) && !get_options().is_previous_release;
             return std::tuple(is_suspect(node), !is_connected(node),
+                              ranks_by_failure * times[node].failure,
                               std::ranges::find(owners, node), std::ranges::find(order, node));
         });
         return nodes;
@@ -36,6 +38,12 @@ class Ranking {
         nodes.resize(std::min<size_t>(nodes.size(), get_options().connections_per_site));
         std::erase_if(nodes, [&](int node) { return is_connected(node); });
         return nodes;
+    }
+
+    bool has_many_nodes(const Nodes& busy_nodes) const {
+        return !get_options().is_previous_release && 3 <= std::ranges::count_if(order, [&](int node) {
+            return !is_suspect(node) && !contains_node(busy_nodes, node);
+        });
     }
 
     bool is_suspect(int node) const { return get_time() < times[node].failure + SUSPECT_SECONDS; }

@@ -56,8 +56,9 @@ class RetryPlan {
             return !states[node].is_tried &&
                    (!should_stay || (ranking.is_connected(node) && !is_blocked));
         });
+        state.is_silent = is_timeout && !get_options().is_previous_release;
         if (is_shed(response) || !has_next_node)
-            for (NodeState& other : states) other.is_tried = false;
+            for (NodeState& other : states) other.is_tried = is_shed(response) && other.is_silent;
         else if (failure_count < MAX_PARALLEL_ATTEMPTS && !is_timeout && !is_limited) return 0;
         failure_count = 0;
         double retry_time = std::ranges::min(states, {}, &NodeState::retry_time).retry_time;
@@ -78,7 +79,7 @@ class RetryPlan {
     struct NodeState {
         double retry_time = 0;
         int refusal_count = 0;
-        bool is_tried = false;
+        bool is_tried = false, is_silent = false;
     };
     const Ranking& ranking;
     std::vector<NodeState> states;

@@ -37,8 +37,9 @@ from protoblend.site.client.transport import (
 from protoblend.site.client.uplink import Uplink
 from protoblend.site.errors import ClusterUnavailableError
 
-# Given the nodes that have an attempt in flight, returns when another attempt should start.
-HedgeTrigger = Callable[[Sequence[str]], Coroutine[Any, Any, None]]
+# Returns when another attempt should start. Its argument is a live view of the nodes that have an
+# attempt in flight, oldest first.
+HedgeTrigger = Callable[[Collection[str]], Coroutine[Any, Any, None]]
 
 MIN_HEDGE_DELAY_SECONDS = 1.0
 # The least that is added for a new connection: when handshakes queue at the nodes, a hedge only
@@ -58,10 +59,13 @@ _HEDGE_DELAY_STEP_COUNT = 10
 _TIMER_RESOLUTION_SECONDS = 0.02
 
 
-async def _wait_in_steps(delay_seconds: float) -> None:
-    """Sleep so that a stall of this event loop, which no node causes, counts as one step."""
+async def _wait_in_steps(delay_seconds: float, is_met: Callable[[], bool]) -> bool:
+    """Return whether `is_met` within the delay. A stall of this event loop counts as one step."""
     for _ in range(_HEDGE_DELAY_STEP_COUNT):
         await asyncio.sleep(delay_seconds / _HEDGE_DELAY_STEP_COUNT)
+        if is_met():
+            return True
+    return False
 
 
 def _is_shed(attempt: Attempt, *, is_sent: bool) -> bool:
@@ -77,6 +81,8 @@ class RetryPlan:
         self._ranking = ranking
         self._retry_at: dict[str, float] = {}
         self._tried_urls: set[str] = set()
+        # Those whose latest attempt timed out.
+        self._silent_urls: set[str] = set()
         # Since the last backoff delay.
         self._failure_count = 0
         # By kind of failure: a long outage must not lengthen the first delay after a refusal.
@@ -108,6 +114,7 @@ class RetryPlan:
         next_urls = [url for url in urls if url not in self._tried_urls]
         blocked_seconds = max(0, min(self._retry_at.get(url, 0) for url in urls) - now)
         is_timeout = attempt.error == "timeout"
+        (self._silent_urls.add if is_timeout else self._silent_urls.discard)(attempt.node_url)
         is_shed = _is_shed(attempt, is_sent=is_sent)
         should_stay = (
             RETRY_HERE_HEADER in attempt.headers
@@ -117,8 +124,8 @@ class RetryPlan:
             connected_urls = filter(self._ranking.is_connected, next_urls)
             next_urls = [url for url in connected_urls if self._retry_at.get(url, 0) <= now]
         if is_shed or not next_urls:
-            # The next attempt goes to the best node again.
-            self._tried_urls.clear()
+            # The best node is next again. One that sheds is alive, unlike perhaps a silent one.
+            self._tried_urls = set(self._silent_urls) if is_shed else set()
         # A 429 applies to the site, so failing over would not help.
         elif self._failure_count < MAX_PARALLEL_ATTEMPTS and not (
             is_timeout or attempt.status == 429
@@ -186,7 +193,7 @@ class Dispatcher:
                         is_last = plan.should_close_connection(url)
                         running[self._start_attempt(request, url, is_last=is_last)] = url
                     timer = asyncio.create_task(
-                        self._wait_for_hedge(request, plan, dict(running), wait_for_hedge)
+                        self._wait_for_hedge(request, plan, running, wait_for_hedge)
                     )
                 await asyncio.wait([timer, *running], return_when=asyncio.FIRST_COMPLETED)
                 for task in [task for task in running if task.done()]:
@@ -251,9 +258,14 @@ class Dispatcher:
         """After a failed handshake, requests share one attempt and backoff until one connects."""
         now, ranking = time.monotonic(), self.ranking
         is_connected = any(map(ranking.is_connected, ranking.rank_nodes()))
-        if is_connected or now > self._congestion_time + SUSPECT_SECONDS:
+        if is_connected or now > self._congestion_time + SUSPECT_SECONDS or self._has_many_nodes():
             return True
         return now >= self._retry_time and all(map(is_request_sent, self._attempts))
+
+    def _has_many_nodes(self) -> bool:
+        """Whether so many nodes are left to try that silence need not mean overload."""
+        urls = set(self.ranking.rank_nodes()) - set(self._attempts.values())
+        return sum(not self.ranking.is_suspect(url) for url in urls) >= MAX_PARALLEL_ATTEMPTS
 
     async def _wait_for_hedge(
         self,
@@ -262,20 +274,29 @@ class Dispatcher:
         running: dict[asyncio.Task[Attempt], str],
         trigger: HedgeTrigger | None,
     ) -> None:
+        """`trigger` decides from the time at which the newest attempt has its connection."""
         urls = list(running.values())
-        if not (trigger and urls and self.ranking.is_connected(urls[-1])):
-            await _wait_in_steps(self._get_hedge_delay(request, plan, urls))
-            if not (trigger and urls and is_request_sent(list(running)[-1])):
-                return
+        if not urls:
+            # Another request's handshake or backoff has prevented the attempt.
+            await asyncio.sleep(MIN_HEDGE_DELAY_SECONDS)
+        elif trigger is None:
+            await _wait_in_steps(self._get_hedge_delay(request, plan, urls), lambda: False)
+        elif self.ranking.is_connected(urls[-1]):
+            await trigger(running.values())
+        elif await _wait_in_steps(
+            self._get_hedge_delay(request, plan, urls), lambda: is_request_sent(list(running)[-1])
+        ):
             self.ranking.record_connection(urls[-1])
-        await trigger(urls)
+            await trigger(running.values())
 
     def _get_hedge_delay(self, request: Request[Any], plan: RetryPlan, urls: list[str]) -> float:
         usual_seconds = 0 if request.is_long_poll else self._latencies[request.kind].get_seconds()
         delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, 2 * (usual_seconds or 0))
-        involved_urls = list(filter(None, [*urls[-1:], plan.choose_node(urls)]))
+        involved_urls = list(filter(None, [urls[-1], plan.choose_node(urls)]))
         needs_handshake = not all(map(self.ranking.is_connected, involved_urls))
-        if len(urls) > 1 or (urls and self.ranking.is_suspect(involved_urls[-1])):
+        # Workers can lose their power together, and the site must then find an aggregator.
+        is_searching = not self.ranking.is_connected(urls[-1]) and self._has_many_nodes()
+        if (len(urls) > 1 and not is_searching) or self.ranking.is_suspect(involved_urls[-1]):
             delay_seconds = max(MIN_SECOND_HEDGE_DELAY_SECONDS, len(urls) * delay_seconds)
         allowance_seconds = min(self.ranking.get_reconnection_seconds(), CONNECT_TIMEOUT_SECONDS)
         return delay_seconds + max(HANDSHAKE_ALLOWANCE_SECONDS, allowance_seconds) * needs_handshake
@@ -317,8 +338,10 @@ class Dispatcher:
                 self._congestion_time = time.monotonic()
         elif attempt.status < 500:
             self.ranking.record_answer(url, attempt.headers.get(OWNERS_HEADER))
-        if attempt.headers.get("Connection") == "close" and attempt.status == 503:
+        elif attempt.headers.get("Connection") == "close":
             self.ranking.record_disconnection(url)
+        elif RETRY_HERE_HEADER in attempt.headers:
+            self.ranking.record_connection(url)
         return attempt
 
     async def _send_to_node(

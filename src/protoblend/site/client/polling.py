@@ -11,7 +11,7 @@ import functools
 import math
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Collection
 
 from protoblend.protocol.blends import Blend
 from protoblend.site.client.connections import WINDOW_FRACTION, ConnectionOpener
@@ -146,7 +146,7 @@ class BlendPoll:
             self._get_early_close_timeout() - MIN_HEDGE_DELAY_SECONDS,
         )
 
-    async def _wait_for_hedge(self, wait_seconds: int, polled_urls: Sequence[str]) -> None:
+    async def _wait_for_hedge(self, wait_seconds: int, polled_urls: Collection[str]) -> None:
         start_time = time.monotonic()
         if self._get_seconds_until_close() > MIN_CONNECTION_LEAD_SECONDS:
             self._opener.start_opening()
@@ -164,7 +164,7 @@ class BlendPoll:
             await asyncio.sleep(max(delay_seconds, self._get_expected_silence_seconds()))
             await self._watch_polled_node(polled_urls, start_time)
 
-    async def _wait_until_overdue(self, wait_seconds: int, polled_urls: Sequence[str]) -> None:
+    async def _wait_until_overdue(self, wait_seconds: int, polled_urls: Collection[str]) -> None:
         """Return when a poll that expires before the scheduled close needs a hedge."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(wait_seconds + MIN_OVERDUE_SECONDS):
@@ -172,14 +172,15 @@ class BlendPoll:
                     return
                 await asyncio.Event().wait()
         # The node has failed, or it computes a round that was closed early.
+        self._dispatcher.enable_keepalive()
         delay_seconds = random.uniform(0, MAX_OVERDUE_SECONDS - MIN_OVERDUE_SECONDS)
         if url := self._find_standby(polled_urls):
-            watch = Watch(polled_urls[-1], math.ceil(delay_seconds))
+            watch = Watch(list(polled_urls)[-1], math.ceil(delay_seconds))
             await self._check_polled_nodes(url, polled_urls, watch)
         else:
             await asyncio.sleep(delay_seconds)
 
-    async def _test_idle_standby(self, polled_urls: Sequence[str]) -> bool:
+    async def _test_idle_standby(self, polled_urls: Collection[str]) -> bool:
         """Replace a connection that a gateway has dropped. Return as `_check_polled_nodes` does."""
         if (remaining_seconds := self._get_seconds_until_close()) <= 1:
             return True
@@ -193,7 +194,7 @@ class BlendPoll:
             return is_alive
         return await self._check_polled_nodes(url, polled_urls)
 
-    async def _watch_polled_node(self, polled_urls: Sequence[str], start_time: float) -> None:
+    async def _watch_polled_node(self, polled_urls: Collection[str], start_time: float) -> None:
         """Return when the node has failed, or the poll of `start_time` is silent for too long."""
 
         def get_silence_seconds() -> float:
@@ -220,9 +221,11 @@ class BlendPoll:
                 # The answer dates the close. Only a held watch shows that the node computes.
                 max(1, self._get_early_close_timeout()) if may_have_closed_early else math.inf,
             )
-            watch = Watch(polled_urls[-1], math.ceil(watch_seconds))
+            watch = Watch(list(polled_urls)[-1], math.ceil(watch_seconds))
             if not await self._check_polled_nodes(url, polled_urls, watch):
                 return
+            # The polled node is not computing. It may have restarted without a reset.
+            self._dispatcher.enable_keepalive()
             if not self._ranking.is_connected(url):
                 continue
             silence_seconds, held_seconds = get_silence_seconds(), time.monotonic() - check_time
@@ -236,7 +239,10 @@ class BlendPoll:
             interval_seconds = max(MIN_HEDGE_DELAY_SECONDS, silence_seconds / 2) - held_seconds
             await asyncio.sleep(min(interval_seconds, remaining_seconds + 0.01))
         self._dispatcher.enable_keepalive()
-        late_seconds = max(late_seconds, 2 * self._ranking.get_reconnection_seconds())
+        reconnection_seconds = self._ranking.get_reconnection_seconds()
+        if reconnection_seconds and math.isinf(late_seconds):
+            late_seconds = 0
+        late_seconds = max(late_seconds, 2 * reconnection_seconds)
         limit_seconds = _clamp(late_seconds, MIN_UNWATCHED_SECONDS, MAX_UNWATCHED_SECONDS)
         delay_seconds = max(0, limit_seconds - get_silence_seconds())
         max_seconds = min(
@@ -246,7 +252,7 @@ class BlendPoll:
         )
         await asyncio.sleep(random.uniform(min(delay_seconds, max_seconds), max_seconds))
 
-    async def _connect_standby(self, polled_urls: Sequence[str], start_time: float) -> bool:
+    async def _connect_standby(self, polled_urls: Collection[str], start_time: float) -> bool:
         """Open a missing second connection. Return as `_check_polled_nodes` does."""
         urls = [url for url in self._ranking.rank_nodes() if url not in polled_urls]
         if not urls or self._find_standby(polled_urls) or self._is_recovering():
@@ -263,12 +269,12 @@ class BlendPoll:
         has_failure = ranking.get_suspect_seconds() > 0
         return ranking.get_overload_seconds() > 0 or (is_large_fleet and has_failure)
 
-    def _find_standby(self, polled_urls: Sequence[str]) -> str | None:
+    def _find_standby(self, polled_urls: Collection[str]) -> str | None:
         urls = filter(self._ranking.is_connected, self._ranking.rank_nodes())
         return next((url for url in urls if url not in polled_urls), None)
 
     async def _check_polled_nodes(
-        self, url: str, polled_urls: Sequence[str], watch: Watch | None = None
+        self, url: str, polled_urls: Collection[str], watch: Watch | None = None
     ) -> bool:
         """Return False if the node at `url` ranks no polled node as owner or standby."""
         timer = asyncio.get_running_loop().call_later(

@@ -27,7 +27,7 @@ def parse_node_url(url: str) -> str:
 
 
 class NodeRanking:
-    """Ranks connected nodes first and suspect ones last, and then the owner and standby first."""
+    """Ranks connected nodes first and suspect ones last. Among equals, the owner is first."""
 
     def __init__(self, urls: str | Sequence[str]) -> None:
         entries = urls.split(",") if isinstance(urls, str) else urls
@@ -37,7 +37,7 @@ class NodeRanking:
         # Sites that share a configuration must not all start with the same node.
         random.shuffle(self._configured_urls)
         self.owner_urls: list[str] = []
-        # How long the previous round's blends took, which measures the fleet against its cluster.
+        # How long a round's blends usually take, which measures the fleet against its cluster.
         self.expected_blend_seconds = 0.0
         # The owners of an earlier run. They rank last, in case every configured node is gone.
         self._saved_urls: list[str] = []
@@ -49,7 +49,13 @@ class NodeRanking:
 
     def rank_nodes(self) -> list[str]:
         urls = dict.fromkeys(self.owner_urls + self._configured_urls + self._saved_urls)
-        return sorted(urls, key=lambda url: (self.is_suspect(url), not self.is_connected(url)))
+        return sorted(urls, key=self._get_rank)
+
+    def _get_rank(self, url: str) -> tuple[bool, bool, float]:
+        """Among many silent nodes, those that were tried longest ago must come first."""
+        if self.is_suspect(url):
+            return True, True, 0.0
+        return False, not self.is_connected(url), self._failed_at.get(url, -math.inf)
 
     def export_urls(self) -> tuple[list[str], list[str]]:
         """Return the configured URLs, and the other ones that a restart should know."""

@@ -10,7 +10,7 @@ import pytest
 from protoblend import ClusterUnavailableError
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.messages import RETRY_HERE_HEADER
-from protoblend.site.client import failover, transport
+from protoblend.site.client import failover, routing, transport
 from protoblend.site.client.failover import RetryPlan
 from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.timing import (
@@ -27,6 +27,7 @@ from tests.support.mock_cluster import (
     never_answer,
 )
 from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.scripted import Clock
 
 
 def refuse_with(code, retry_after_seconds):
@@ -269,6 +270,29 @@ async def test_site_opens_one_connection_at_a_time_after_a_handshake_has_timed_o
         assert later.started_monotonic >= earlier.finished_monotonic
 
 
+async def test_site_keeps_a_new_connection_on_which_a_node_asks_it_to_retry(
+    cluster, client, uploads
+):
+    """After a restart, every node has failed recently, and the owner would rank first."""
+    await client.get_current_round()
+    for url in cluster.urls:
+        client.ranking.record_failure(url)
+
+    async def refuse_once(request, handler):
+        cluster.nodes[1].fault = None
+        return build_problem_response(ErrorCode.UNAVAILABLE, {RETRY_HERE_HEADER: "1"})
+
+    cluster.nodes[1].fault = refuse_once
+    assert await client.schedule.probe_current_round(cluster.urls[1]) is None
+    await client.send_upload(uploads[0])
+    assert [node.count_requests("PUT", "/uploads/1") for node in cluster.nodes] == [0, 1, 0]
+
+
+def test_shed_handshake_does_not_send_a_site_back_to_a_silent_owner(monkeypatch):
+    failures = [("timeout", 10), *3 * [("reset", 1.1)]]
+    assert [index for index, _ in fail_attempts(monkeypatch, failures)] == [0, 1, 2, 1]
+
+
 def test_second_refusal_of_a_hedged_upload_opens_no_connection_to_a_third_node():
     urls = [f"https://node{index}" for index in range(3)]
     ranking = NodeRanking(urls)
@@ -294,3 +318,13 @@ def test_site_slows_down_to_two_attempts_a_minute_while_every_node_refuses(monke
     delays = [delay for _, delay in fail_attempts(monkeypatch, 1500 * [(503, 0)])]
     with check_promise():
         assert sum(delays[-6:]) >= 180
+
+
+def test_successive_requests_reach_a_saved_node_behind_many_silent_ones(monkeypatch):
+    monkeypatch.setattr(routing, "time", clock := Clock())
+    ranking = NodeRanking([f"https://retired{index}" for index in range(7)])
+    ranking.import_urls(ranking.export_urls()[0], ["https://saved"])
+    for _ in range(7):
+        clock.seconds += 15
+        ranking.record_failure(RetryPlan(ranking).choose_node(()))
+    assert RetryPlan(ranking).choose_node(()) == "https://saved"

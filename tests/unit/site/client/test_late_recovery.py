@@ -37,7 +37,8 @@ async def test_paused_owner_is_left_within_4_seconds_soon_after_another_failure(
 
 
 @pytest.mark.parametrize(
-    ("failed_indices", "expected_blend_seconds"), [([0], 0.6), ([1, 2], 0.6), ([2], 0.6), ([2], 14)]
+    ("failed_indices", "expected_blend_seconds"),
+    [([0], 0.51), ([1, 2], 0.51), ([2], 0.51), ([2], 14)],
 )
 async def test_restarted_or_large_cluster_gets_no_handshake_for_a_late_blend(
     cluster, client, uploads, failed_indices, expected_blend_seconds
@@ -166,6 +167,8 @@ async def test_no_watch_is_sent_while_the_blend_is_not_later_than_expected(
 
 
 async def test_paused_owner_is_left_within_4_seconds_after_a_full_restart(cluster, client, uploads):
+    """This is the largest fleet whose sites may all open a second connection after a failure."""
+    cluster.expected_blend_seconds = 0.5
     for node in cluster.nodes:
         await upload_after_failure(cluster, client, uploads[0], node)
     cluster.nodes[0].fault, cluster.owners = never_answer, cluster.nodes[1:2]
