@@ -1,6 +1,5 @@
 import asyncio
 import contextlib
-import itertools
 import socket
 import struct
 import time
@@ -51,12 +50,15 @@ async def run_iterations(count):
 
 
 async def test_one_iteration_accepts_several_connections_but_not_all(connect_clients, monkeypatch):
-    clock = SimpleNamespace(monotonic=itertools.count(step=0.001).__next__)
-    monkeypatch.setattr(listener, "time", clock)
+    """Only handshakes take time, and each as much as OpenSSL needs on an idle core."""
+    accepted = []
+    monkeypatch.setattr(listener, "time", SimpleNamespace(monotonic=lambda: 330e-6 * len(accepted)))
+    monkeypatch.setattr(listener, "read_tcp_info", lambda _: (listener.ESTABLISHED, 0, 0))
     _, accepted = connect_clients(120)
     await run_iterations(3)
-    assert 4 <= len(accepted) <= 64
-    await wait_until(lambda: len(accepted) == 120, 10, 0)
+    assert 16 <= len(accepted) <= 64
+    await run_iterations(50)
+    assert len(accepted) == 120
 
 
 async def test_a_client_that_gave_up_in_the_backlog_gets_no_handshake(connect_clients):
