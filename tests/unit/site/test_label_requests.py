@@ -62,6 +62,16 @@ async def test_four_answers_have_the_empty_room_and_span_the_counts(open_room, g
     assert errors[counts == 0].mean() < 0.2
 
 
+async def test_a_sensor_too_wide_for_requests_gets_advice_that_works(create_site):
+    site = create_site(encoder=create_encoder(2048))
+    times = START + 156.0 * np.arange(120)
+    site.add_unlabelled_rows(np.random.default_rng(0).normal(size=(120, 2048)), times)
+    with pytest.raises(StateError, match=r"one row in 156 s.* at least 468 s"):
+        site.get_label_requests()
+    site.add_labels([START + 600], [2], [START + 600 + 468])
+    assert get_sample_count(site) == 3
+
+
 async def test_answers_close_the_requests_and_later_days_open_others(open_room):
     room, site = open_room()
     assert 3 <= len(answer_requests(site, room)) <= 5

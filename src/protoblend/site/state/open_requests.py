@@ -74,6 +74,13 @@ class OpenRequestCounter:
 def issue_requests(store: SiteStore, query: RequestQuery) -> RequestList:
     """Also note the requests in `store`, without saving. Raises `StateError`, `ValueError`."""
     requests = _find_requests(store, query.count)
+    interval_seconds = store.row_history.interval_seconds if store.row_history else 0
+    if not requests and MIN_PERIOD_ROW_COUNT * interval_seconds > PERIOD_SECONDS:
+        raise StateError(
+            f"the sensor has so many features that the site records one row in {interval_seconds} "
+            f"s, but a request needs {MIN_PERIOD_ROW_COUNT} in {PERIOD_SECONDS} s; label periods "
+            f"of at least {MIN_PERIOD_ROW_COUNT * interval_seconds} s yourself"
+        )
     starts = dict.fromkeys([request.start for request in requests] + store.requested_starts)
     store.requested_starts = [*starts][:_MAX_ISSUED_COUNT]
     return RequestList(requests, store.settings.has_naive_times)
