@@ -169,7 +169,11 @@ async def test_a_node_that_was_down_during_a_seal_keeps_what_it_had_confirmed(
     await cluster.kill_nodes("node1", "node2")
     for name in ("node1", "node2"):
         (cluster.get_data_directory(name) / "segments/1.manifest").unlink()
-    cluster.start_nodes("node1", "node3")
+    # Until it has loaded its state, node1 would supply the deleted entries from its record file.
+    cluster.start_nodes("node1", "node2")
+    await cluster.wait_until_ready("node1", "node2")
+    await cluster.kill_nodes("node2")
+    cluster.start_nodes("node3")
     await cluster.wait_until_ready("node1", "node3")
     receipts += await asyncio.to_thread(send_uploads, config, tokens)
     await wait_until(lambda: has_sealed_checkpoint("node3", missed_round_count))
