@@ -41,6 +41,8 @@ class ScriptedIngest:
     def __init__(self, node):
         self._follower = node.follower
         batcher = UploadBatcher(node.follower, node.replicator, lambda: 0)
+        # A pause of the test process must not refuse a burst. `test_overload.py` covers refusals.
+        batcher._window.is_queue_too_long = lambda queued_bytes, queue_seconds: False
         self._ingest = Ingest(node.follower, node.archive, node.reader, batcher, None, Metrics())
 
     def get_receipt(self, site_id, round_number):
