@@ -56,9 +56,11 @@ _CACHED_TAIL_SIZE_BYTES = 4 << 20
 # Confirmations are scattered, so reading the gaps between them would take much of the bandwidth.
 _CONFIRMED_GAP_SIZE_BYTES = 32 << 10
 # Every write to a segment waits while a repeated record is read back. After a slow read, repeated
-# records are therefore written again for a while.
+# records are therefore written again for a while, until the index lists `_MAX_COPY_COUNT` copies.
+# See journal/bugs/bug-slow-reads-block-repeated-writes.md.
 _SLOW_COMPARISON_SECONDS = 0.25
-_COMPARISON_BACKOFF_SECONDS = 10.0
+_COMPARISON_BACKOFF_SECONDS = 60.0
+_MAX_COPY_COUNT = 4
 
 SegmentKind = Literal["uploads", "manifest", "checkpoint", "manifest-copy", "checkpoint-copy"]
 
@@ -121,8 +123,8 @@ class SegmentStore:
     def append(self, key: SegmentKey, records: Records) -> None:
         """Store `records` durably. Raises `OSError`.
 
-        A retry takes no further space: a record that the device returns intact is not written
-        again, and a failed write is cut off.
+        A record that the device returns intact is not written again, except for a few copies
+        while the device reads slowly. A failed write is cut off.
         """
         with self._get_lock(key), self._get_path(key).open("a+b", buffering=0) as file:
             index = self._load_index(key, file.fileno())
@@ -150,7 +152,13 @@ class SegmentStore:
     ) -> Records:
         """Return those of `records` that the device lacks. `index` lists only fsynced records."""
         prefixes = {d: prefix for d in records if index.find_location(prefix := get_prefix(d))}
-        if not prefixes or (start_time := time.monotonic()) < self._next_comparison_time:
+        if (start_time := time.monotonic()) < self._next_comparison_time:
+            prefixes = {
+                digest: prefix
+                for digest, prefix in prefixes.items()
+                if len(list(index.iterate_locations(prefix))) >= _MAX_COPY_COUNT
+            }
+        if not prefixes:
             return records
         stored: set[bytes] = set()
         # A copy that cannot be read does not count.

@@ -210,14 +210,14 @@ def test_a_retry_stores_only_the_records_that_the_file_lacks(tmp_path, monkeypat
     assert (content.count(b"first"), content.count(b"second")) == (1, 1)
 
 
-def test_after_a_slow_read_a_retry_is_written_without_one(tmp_path, monkeypatch):
+def test_after_a_slow_read_retries_are_written_up_to_the_copy_limit(tmp_path, monkeypatch):
     monkeypatch.setattr(segments, "_SLOW_COMPARISON_SECONDS", -1)
     monkeypatch.setattr(segments, "_COMPARISON_BACKOFF_SECONDS", 600)
     store, counts = SegmentStore(tmp_path), []
-    for _ in range(3):
+    for _ in range(8):
         store.append(KEY, create_records(b"first"))
         counts.append((tmp_path / "7.uploads").read_bytes().count(b"first"))
-    assert counts == [1, 1, 2]
+    assert counts == [1, 1, 2, 3, 4, 4, 4, 4]
 
 
 def test_a_retry_replaces_a_record_that_is_damaged_on_the_device(tmp_path, monkeypatch):
