@@ -10,9 +10,10 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from protoblend.admin.backup.lineage import is_relatives_round
+from protoblend.admin.backup.lineage import is_relatives_round, list_sibling_first_rounds
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import ADMIN_VERIFIER_FILE, NodeBundle
+from protoblend.control.membership.disk.history import read_restore_snapshot
 from protoblend.control.state.joins import is_token_withdrawn
 from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.tokens import compute_verifier
@@ -56,6 +57,11 @@ def is_own_state(
     # A related cluster has the same admin token and may have the same address.
     if is_relatives_round(cluster, state.round):
         return False
+    # The rounds of two restores of one cluster overlap, but their first states differ.
+    with contextlib.suppress(OSError, ValueError):
+        snapshot = read_restore_snapshot(data_directory)
+        if snapshot is not None and snapshot.round in list_sibling_first_rounds(cluster):
+            return False
     verifiers = {compute_verifier(cluster.admin_token.encode())}
     with contextlib.suppress(OSError, ValueError):
         verifiers.add(bytes.fromhex((bundle.directory / ADMIN_VERIFIER_FILE).read_text()))

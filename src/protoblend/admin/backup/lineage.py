@@ -74,11 +74,22 @@ def list_predecessors(directory: Path) -> list[Link]:
     return _read_links(directory / _PREDECESSORS_FILE)
 
 
+def _list_predecessor_links(directory: Path) -> list[Link]:
+    """Return the links to every cluster that was restored from a predecessor."""
+    directories = (Path(link.directory) for link in list_predecessors(directory))
+    return [link for item in directories for link in list_successors(item)]
+
+
+def list_sibling_first_rounds(cluster: Cluster) -> set[int]:
+    """Return the rounds that the other restores of a predecessor have reserved."""
+    links, cluster_id = _list_predecessor_links(cluster.directory), cluster.config.cluster_id
+    own_rounds = {link.first_round for link in links if link.cluster_id == cluster_id}
+    return {link.first_round for link in links} - own_rounds - {0}
+
+
 def is_relatives_round(cluster: Cluster, round_number: int) -> bool:
     """Return whether the links show that only a predecessor or a successor can have that round."""
-    directories = (Path(link.directory) for link in list_predecessors(cluster.directory))
-    links = (link for directory in directories for link in list_successors(directory))
-    cluster_id = cluster.config.cluster_id
+    links, cluster_id = _list_predecessor_links(cluster.directory), cluster.config.cluster_id
     return any(
         round_number < link.first_round for link in links if link.cluster_id == cluster_id
     ) or any(0 < link.first_round <= round_number for link in list_successors(cluster.directory))

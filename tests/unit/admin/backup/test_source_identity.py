@@ -12,7 +12,7 @@ from protoblend.admin.client.saved_registry import REGISTRY_FILE, save_registry
 from protoblend.admin.errors import AdminError
 from protoblend.cli.backup import _describe_credentials
 from protoblend.config.cluster import load_cluster
-from protoblend.config.node import NodeFiles
+from protoblend.config.node import RESTORE_FILE, NodeFiles
 from protoblend.control.log.sqlite_log import SqliteLog
 from protoblend.control.state import commands
 from protoblend.control.state.snapshots import encode_state
@@ -81,7 +81,6 @@ def test_a_rehearsals_disk_without_its_log_does_not_pass_for_the_clusters(machin
     assert token not in restored.list_tokens()
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="sibling_disk_passes_for_own")
 def test_a_later_restore_of_the_same_backup_does_not_pass_for_an_earlier_one(machine, prod):
     backup = prod.create_backup()
     first, second = (machine.restore_backup(backup, prod, "nodes") for _ in range(2))
@@ -91,8 +90,21 @@ def test_a_later_restore_of_the_same_backup_does_not_pass_for_an_earlier_one(mac
     first.lose_disk()
     shutil.copytree(second.data_directory, first.data_directory)
     restored = machine.restore_backup(backup, first, trusts=True, ignored=[second])
-    with check_promise():
-        assert token not in restored.list_tokens()
+    assert token not in restored.list_tokens()
+
+
+@pytest.mark.parametrize("content", [None, b"damaged"])
+def test_a_restored_clusters_disk_is_its_own_despite_a_later_restore(machine, prod, content):
+    backup = prod.create_backup()
+    first, second = (machine.restore_backup(backup, prod, "nodes") for _ in range(2))
+    token = first.issue_token("new")
+    for cluster in (prod, first, second):
+        cluster.stop()
+    (first.directory / REGISTRY_FILE).unlink()
+    if content is not None:
+        (first.data_directory / RESTORE_FILE).write_bytes(content)
+    restored = machine.restore_backup(backup, first, trusts=True, ignored=[second])
+    assert token in restored.list_tokens()
 
 
 def create_operator_directory(cluster):
