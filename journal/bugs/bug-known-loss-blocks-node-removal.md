@@ -6,6 +6,6 @@
 
 **Fix.** The restore stores 8 bytes of each missing digest with its round, and such a record needs no answer. A flag for the whole round was rejected, because the dead node may hold the last copy of its other records. The restore also marks a round whose segment has payloads that only later rounds name, so that a new disk copies them.
 
-**Limit.** A record that is lost after the restore still needs every aggregator's answer after a restart.
+A record that is lost after the restore has [its own fix](bug-restart-forgets-lost-records.md).
 
 **Test.** `tests/unit/control/archive/test_restored_losses.py`.

@@ -6,7 +6,7 @@ One then died, and `nodes remove` waited for good.
 **Cause.** A record counts as lost only when every aggregator has answered, and each repair asked anew.
 
 **Fix.** A node remembers which records every aggregator has lacked. It still looks for them, but no
-backfill waits for them. It does wait if it has restarted since, or if the absent node never answered:
+backfill waits for them. It does wait if the absent node never answered:
 that disk may hold the only copy. Ignoring a node that is being removed was rejected for the same
 reason.
 

@@ -10,6 +10,7 @@ from unittest.mock import AsyncMock
 import msgspec
 
 from protoblend.control.archive.checkpointer import Checkpointer
+from protoblend.control.archive.lost_records import LOST_RECORDS_FILE, LostRecords
 from protoblend.control.archive.manifests import ReceiptArchive
 from protoblend.control.archive.reader import RecordReader
 from protoblend.control.archive.repair import Repairer
@@ -116,7 +117,10 @@ class ScriptedNode:
         self.reader = RecordReader(self.follower, self.replicator)
         self.archive = ReceiptArchive(self.follower, self.reader)
         copier = SegmentCopier(self.replica, cluster, self._list_live_nodes)
-        self.repairer = Repairer(self.follower, self.replicator, self.reader, self.archive, copier)
+        lost_records = LostRecords(directory / LOST_RECORDS_FILE)
+        self.repairer = Repairer(
+            self.follower, self.replicator, self.reader, self.archive, copier, lost_records
+        )
         self.checkpointer = Checkpointer(self.follower, self.replicator, self.archive, lambda: True)
 
     def clear_upload_cache(self):

@@ -56,6 +56,7 @@ class MissingRecordsError(UnavailableError):
         super().__init__(
             f"no reachable node holds {len(digests)} records of {key.kind} {key.number}"
         )
+        self.key = key
         self.digests = digests
         self.answered_names = answered_names
         # The other records of the same request.

@@ -21,6 +21,7 @@ from protoblend.admin.provisioning.replacements import Replacement, ReplacementR
 from protoblend.admin.provisioning.site_list import read_sites
 from protoblend.config.cutoffs import Cutoffs
 from protoblend.config.node import ConfigError, load_toml
+from protoblend.control.archive.lost_records import LostRecords, SavedLosses
 from protoblend.csv_input.cells import AmbiguousInputError
 from protoblend.csv_input.columns import ColumnOptions
 from protoblend.csv_input.rows import Row, RowReader
@@ -33,6 +34,7 @@ from protoblend.protocol.certificates import (
     parse_cutoff_name,
     parse_withdrawal_names,
 )
+from protoblend.replication.replicator import MissingRecordsError
 from protoblend.reporting.absent_sites import AbsentSites
 from protoblend.reporting.cache_file import CacheFile
 from protoblend.reporting.dashboard.activity import SavedActivity
@@ -55,6 +57,7 @@ from protoblend.site.state import (
     row_history,
 )
 from protoblend.site.state.store import SiteStore
+from protoblend.storage.segments import SegmentKey
 from tests.support.fleet_files import create_fleet_arrays
 from tests.support.fuzzing.target import Target
 from tests.support.onnx_models import build_model
@@ -334,6 +337,14 @@ def check_replacements_file(content):
     return True
 
 
+def check_lost_records_file(content):
+    key = SegmentKey("uploads", 1)
+    with open_memory_file(content) as path:
+        records = LostRecords(Path(path))
+    assert not records.has_records(MissingRecordsError(key, {b"other" * 7}, set(), {}))
+    return bool(records._digests)
+
+
 def create_cache_target(content):
     def check_cache_file(file_content):
         with open_memory_file(zlib.compress(file_content)) as path:
@@ -351,6 +362,11 @@ TARGETS = {
     "activity-file": create_cache_target(SavedActivity(latency_counts_by_round={1: {0.5: 3}})),
     "absent-sites-file": create_cache_target(
         AbsentSites(site_ids=[b"bus"], rounds=bytes(8), records=bytes(24))
+    ),
+    "lost-records-file": Target(
+        [msgspec.msgpack.encode(SavedLosses(segments=[(("uploads", 1), {bytes(32)})]))],
+        check_lost_records_file,
+        300,
     ),
     "replacements-file": Target([REPLACEMENTS], check_replacements_file, 300),
     "issued-file": Target([b"start_times = [1799431653, 1799431654]\n"], check_issued_file, 300),

@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 from typing import NamedTuple
 
+from protoblend.control.archive.lost_records import LostRecords
 from protoblend.control.archive.manifests import ReceiptArchive
 from protoblend.control.archive.reader import LostRecordsError
 from protoblend.control.archive.retention import get_oldest_manifest_round
 from protoblend.control.consensus.follower import LogFollower
 from protoblend.control.state.receipts import RoundReceipts
 from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, Manifest
+from protoblend.replication.replicator import MissingRecordsError
 from protoblend.runtime.tasks import iterate_batches
+from protoblend.storage.segments import SegmentKey
 
 _ROWS_PER_STEP = 4096
 
@@ -29,7 +32,10 @@ class _References(NamedTuple):
 
 
 class UploadLister:
-    def __init__(self, follower: LogFollower, archive: ReceiptArchive) -> None:
+    def __init__(
+        self, follower: LogFollower, archive: ReceiptArchive, lost_records: LostRecords
+    ) -> None:
+        self._lost_records = lost_records
         self._follower = follower
         self._archive = archive
         # The last result of `_find_references`, and its argument. It costs up to 144 manifests.
@@ -45,7 +51,7 @@ class UploadLister:
             return ExpectedUploads(list(digests_by_round.get(payload_round, ())), is_exhaustive)
         closed, digests = self._follower.state.get_stored_round(payload_round), None
         with contextlib.suppress(LostRecordsError):
-            receipts = await _load_receipts(self._follower, self._archive, payload_round)
+            receipts = await self._load_receipts(payload_round)
             digests = await asyncio.to_thread(receipts.list_stored_digests) if receipts else []
             if not (closed and closed.has_unlisted_payloads):
                 return ExpectedUploads(digests, is_exhaustive=True)
@@ -64,7 +70,7 @@ class UploadLister:
             if closed is not None and closed.max_payload_age < age:
                 continue
             try:
-                later = await _load_receipts(self._follower, self._archive, number)
+                later = await self._load_receipts(number)
             except LostRecordsError:
                 later, is_exhaustive = None, False
             if later is not None:
@@ -74,15 +80,18 @@ class UploadLister:
                             digests[payload_round].add(digest)
         return _References(digests, is_exhaustive)
 
-
-async def _load_receipts(
-    follower: LogFollower, archive: ReceiptArchive, round_number: int
-) -> RoundReceipts | Manifest | None:
-    """Return None for a round that is not stored. A manifest bypasses the archive's cache."""
-    state = follower.state
-    if (receipts := state.get_unsealed_receipts(round_number)) is not None:
-        return receipts
-    closed = state.get_stored_round(round_number)
-    if closed is None or closed.manifest_digest is None:
-        return None
-    return await archive.load_manifest(round_number, closed.manifest_digest)
+    async def _load_receipts(self, round_number: int) -> RoundReceipts | Manifest | None:
+        """Return None for a round that is not stored. A manifest bypasses the archive's cache."""
+        state = self._follower.state
+        if (receipts := state.get_unsealed_receipts(round_number)) is not None:
+            return receipts
+        closed = state.get_stored_round(round_number)
+        if closed is None or closed.manifest_digest is None:
+            return None
+        try:
+            return await self._archive.load_manifest(round_number, closed.manifest_digest)
+        except MissingRecordsError as error:
+            if self._lost_records.has_records(error):
+                key = SegmentKey("manifest", round_number)
+                raise LostRecordsError(key, error.digests) from None
+            raise

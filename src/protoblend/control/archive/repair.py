@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 
 from protoblend.control.archive.expected_records import UploadLister
+from protoblend.control.archive.lost_records import LostRecords
 from protoblend.control.archive.manifests import ReceiptArchive
 from protoblend.control.archive.reader import RecordReader
 from protoblend.control.archive.retention import list_retained_segments
@@ -71,6 +72,7 @@ class Repairer:
         reader: RecordReader,
         archive: ReceiptArchive,
         copier: SegmentCopier,
+        lost_records: LostRecords,
     ) -> None:
         self.repaired_record_count = 0
         # Segments with a record that every aggregator has reported as absent.
@@ -78,13 +80,13 @@ class Repairer:
         self._follower = follower
         self._replicator = replicator
         self._reader = reader
-        self._lister = UploadLister(follower, archive)
+        self._lister = UploadLister(follower, archive, lost_records)
         self._copier = copier
         self._replica = replicator.replica
         self._store = replicator.replica.store
         # The version at which each segment was verified, and when to verify it again.
         self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
-        self._lost_digests: dict[SegmentKey, set[bytes]] = {}
+        self._lost_records = lost_records
         # The segments in which reads had found damage when this pass began.
         self._damaged_keys: set[SegmentKey] = set()
         self._open_check: _OpenRoundCheck | None = None
@@ -163,7 +165,7 @@ class Repairer:
 
     def _forget_other_segments(self, keys: list[SegmentKey]) -> None:
         self._verified = {key: self._verified[key] for key in keys if key in self._verified}
-        self._lost_digests = {key: item for key, item in self._lost_digests.items() if key in keys}
+        self._lost_records.retain_segments(keys)
         for key_set in (
             self.lost_segments,
             self._unscanned_keys,
@@ -218,6 +220,7 @@ class Repairer:
         async with asyncio.TaskGroup() as task_group:
             for _ in range(_CONCURRENT_ROUND_COUNT):
                 task_group.create_task(repair_next_groups())
+        await self._lost_records.save_changes()
         self._replica.repair_failure = failures[-1].detail if failures else None
         if failures:
             raise failures[-1]
@@ -281,6 +284,7 @@ class Repairer:
             self._replica.unrepaired_keys.add(key)
         if is_restored := await self._restore_records(key, missing, len(expected)):
             self._record_completion(key)
+        self._lost_records.retain_digests(key, missing)
         await self._replica.call_store(
             key.kind, SegmentStore.save_index, key, expected if is_exhaustive else None
         )
@@ -297,7 +301,7 @@ class Repairer:
 
     def _record_completion(self, key: SegmentKey) -> None:
         self.lost_segments.discard(key)
-        self._lost_digests.pop(key, None)
+        self._lost_records.retain_digests(key, ())
         self._replica.incomplete_keys.discard(key)
 
     async def _record_verification(self, key: SegmentKey, *, is_complete: bool) -> None:
@@ -348,7 +352,10 @@ class Repairer:
     async def _restore_records(
         self, key: SegmentKey, missing: set[bytes], expected_count: int
     ) -> bool:
-        """Store each of `missing` that a node supplies. Return False if any other is lost."""
+        """Store each of `missing` that a node supplies, and remove it from that set.
+
+        Return False if any other is lost.
+        """
         if key.kind == "uploads":
             missing_count = len(missing)
             await self._copier.copy_segment(key, missing, expected_count)
@@ -363,6 +370,7 @@ class Repairer:
             if records:
                 await self._replica.store_records(StoreRequest(key, records))
                 self.repaired_record_count += len(records)
+                missing.difference_update(records)
         for failure in failures:
             await self._handle_missing_records(key, failure)
         return not failures
@@ -374,10 +382,9 @@ class Repairer:
             return
         self._replica.incomplete_keys.add(key)
         # A node that has already reported their absence need not answer again.
-        is_known = error.digests <= self._lost_digests.get(key, set())
-        if not is_known and not await self._reader.is_lost(key, error):
+        if not self._lost_records.has_records(error) and not await self._reader.is_lost(key, error):
             raise error
-        self._lost_digests.setdefault(key, set()).update(error.digests)
+        self._lost_records.add_records(error)
         if key not in self.lost_segments:
             logger.error("data is lost: %s", error.detail)
             self.lost_segments.add(key)

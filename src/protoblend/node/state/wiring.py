@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from protoblend.config.node import NodeBundle
 from protoblend.config.tls import NodeTls
 from protoblend.control.archive.checkpointer import Checkpointer
+from protoblend.control.archive.lost_records import LOST_RECORDS_FILE, LostRecords
 from protoblend.control.archive.manifests import ReceiptArchive
 from protoblend.control.archive.reader import RecordReader
 from protoblend.control.archive.repair import Repairer
@@ -176,7 +177,8 @@ def _create_replication(
     reader = RecordReader(follower, replicator)
     archive = ReceiptArchive(follower, reader)
     copier = SegmentCopier(replica, client, heartbeats.list_live_nodes)
-    repairer = Repairer(follower, replicator, reader, archive, copier)
+    lost_records = LostRecords(data_directory / LOST_RECORDS_FILE)
+    repairer = Repairer(follower, replicator, reader, archive, copier, lost_records)
     checkpointer = Checkpointer(follower, replicator, archive, is_first_aggregator)
     if config.node.role == "worker":
         role = WorkerRole(bundle, follower, replicator, heartbeats, etcd)

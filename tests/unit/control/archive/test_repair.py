@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from protoblend.control.archive import repair
+from protoblend.control.archive.lost_records import LOST_RECORDS_FILE
 from protoblend.control.archive.reader import LostRecordsError
 from protoblend.control.archive.retention import delete_expired_segments
 from protoblend.control.state.commands import ChangeSettings
@@ -16,7 +17,6 @@ from protoblend.protocol.errors import ErrorCode, UnavailableError
 from protoblend.storage import segments
 from protoblend.storage.segments import SegmentKey
 from tests.support.devices import hide_timestamps
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Clock, Gate
 
 KEY = SegmentKey("uploads", 1)
@@ -288,17 +288,55 @@ async def test_a_backfill_waits_for_an_unreachable_node_unless_it_lacked_the_rec
     assert (KEY in repairer.lost_segments) == is_loss_known
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="known_loss_blocks_node_removal")
-async def test_a_backfill_after_a_restart_needs_no_node_that_lacked_the_records(cluster):
+async def lose_segment(cluster, kind):
+    """Delete every copy of a file of round 1, and return the losses that `a` then finds."""
+    for _ in range(2):
+        await create_closed_round(cluster)
+        await cluster.maintain_disks()
+    for node in cluster.nodes.values():
+        for path in node.directory.glob(f"1.{kind}*"):
+            path.unlink()
+    await (repairer := cluster.nodes["a"].repairer).repair()
+    assert SegmentKey(kind, 1) in repairer.lost_segments
+    return repairer.lost_segments.copy()
+
+
+@pytest.mark.parametrize("kind", ["uploads", "manifest"])
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_a_backfill_needs_no_node_that_lacked_the_records(cluster, kind, is_restarted):
     """`nodes remove` waits for this backfill."""
-    await create_closed_round(cluster)
+    lost_keys = await lose_segment(cluster, kind)
+    cluster.nodes["c"].is_reachable = False
+    node = await cluster.start_node("a") if is_restarted else cluster.nodes["a"]
+    await node.repairer.repair(include_open_round=True)
+    assert node.repairer.lost_segments == lost_keys
+
+
+async def test_a_damaged_list_of_lost_records_makes_a_backfill_wait(cluster):
+    await lose_segment(cluster, "uploads")
+    (cluster.nodes["a"].directory / LOST_RECORDS_FILE).write_bytes(b"damaged")
+    cluster.nodes["c"].is_reachable = False
+    node = await cluster.start_node("a")
+    with pytest.raises(UnavailableError):
+        await node.repairer.repair(include_open_round=True)
+
+
+@pytest.mark.parametrize("restored_count", [1, len(SITE_IDS)])
+async def test_a_backfill_waits_for_a_lost_record_that_had_reappeared(
+    cluster, clock, restored_count
+):
+    digests, holder = await create_closed_round(cluster), cluster.nodes["c"]
+    records = holder.store.read(KEY, list(digests)[:restored_count])
     for node in cluster.nodes.values():
         delete_uploads(node)
     await cluster.nodes["a"].repairer.repair()
-    assert cluster.nodes["a"].repairer.lost_segments == {KEY}
-    cluster.nodes["c"].is_reachable = False
+    holder.store.append(KEY, records)
+    clock.seconds += 60
+    await cluster.nodes["a"].repairer.repair()
+    delete_uploads(cluster.nodes["a"])
+    holder.is_reachable = False
     node = await cluster.start_node("a")
-    with check_promise(UnavailableError):
+    with pytest.raises(UnavailableError):
         await node.repairer.repair(include_open_round=True)
 
 
