@@ -10,8 +10,8 @@ id. The table of distinct settings only grew.
 **Fix.** From feature level 6 on, a deletion removes the id from the definitions and empties the
 settings that no site has. A revocation does the former for unshared definitions. A close gives a
 site no latest round for a deleted site's upload, and the site table takes no upload for a site
-without a latest round. One trace remains: in the round of the deletion, the old device's sequences
-are taken, so a new device that uploads in that round reports `duplicate` once.
+without a latest round. In the round of the deletion, the old device's sequences stay taken, which had
+[its own effect](bug-replacement-reports-duplicate.md).
 
 **Test.** `tests/unit/control/state/test_deleted_sites.py`, and
 `test_a_site_inherits_no_upload_of_a_deleted_one_with_its_identifier` in

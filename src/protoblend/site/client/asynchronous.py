@@ -111,7 +111,11 @@ class AsyncSiteClient:
     async def join_cluster(self, request: JoinRequest, timeout_seconds: float) -> int:
         """Return the generation of the site's token. The client's token must be a join token."""
         async with self._dispatcher.limit_duration("answer to the join", timeout_seconds):
-            return await self._dispatcher.send_request(build_join_request(self.site_id, request))
+            generation = await self._dispatcher.send_request(
+                build_join_request(self.site_id, request)
+            )
+        self._state.has_joined = True
+        return generation
 
     async def define_space(
         self, proposal: SpaceDefinition, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS

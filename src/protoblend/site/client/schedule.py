@@ -44,7 +44,7 @@ class RoundSchedule:
     @property
     def has_conflicting_upload(self) -> bool:
         """Whether another sender has used the site id in the latest known round."""
-        return self._state.conflicting_upload_key[0] == self._round > 0
+        return self._state.duplicate_round == self._round > 0
 
     async def fetch_current_round(self) -> CurrentRound:
         request = build_round_request(self._state.blend_version)

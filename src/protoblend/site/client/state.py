@@ -49,6 +49,10 @@ class SiteState:
         self.outbox, self.blend = storage.read_state() if storage else (Outbox(), None)
         # The latest (round, sequence) that the cluster holds for the site from another sender.
         self.conflicting_upload_key = (0, 0)
+        # The latest round in which that sender may still have been using the site id.
+        self.duplicate_round = 0
+        # Whether this process has enrolled the site, so that no earlier sender has a valid token.
+        self.has_joined = False
         cutoff_times.update(self.outbox.cutoff_times)
         self._cutoff_times = cutoff_times
         self._storage = storage
@@ -64,14 +68,17 @@ class SiteState:
         return max((sequence for key, sequence in keys if key == round_number), default=0)
 
     def record_conflicting_upload(self, round_number: int, sequence: int) -> None:
+        self.conflicting_upload_key = max(self.conflicting_upload_key, (round_number, sequence))
+        if self.has_joined and self.outbox.last_receipt is None:
+            return
         # Without storage, the other sender is usually an earlier run of the same program.
-        if self._storage and round_number > self.conflicting_upload_key[0]:
+        if self._storage and round_number > self.duplicate_round:
             _logger.warning(
                 "round %d: another device has uploaded with this site id, and only the last "
                 "upload counts. Unless this device replaces it, enroll one under a new site id",
                 round_number,
             )
-        self.conflicting_upload_key = max(self.conflicting_upload_key, (round_number, sequence))
+        self.duplicate_round = max(self.duplicate_round, round_number)
 
     async def save_outbox(self, outbox: Outbox) -> None:
         self.outbox = msgspec.structs.replace(outbox, cutoff_times=self._cutoff_times.copy())
