@@ -18,6 +18,10 @@ NODE_CONFIG_FILE = "node.toml"
 PID_FILE = "node.pid"
 # In the data directory of each initial aggregator of a restored cluster: the encoded state.
 RESTORE_FILE = "restore.snapshot"
+# It replaces that file once the cluster has run, and holds that state's round in decimal.
+RESTORED_ROUND_FILE = "restore.round"
+# In the data directory and in a backup: the summaries of sites whose uploads may have expired.
+ABSENT_SITES_FILE = "absent-sites"
 # In the bundle, once the cluster has run. It holds the `cluster_id`.
 STARTED_FILE = "started"
 # In the data directory. It lets a node with a read-only bundle found its cluster, once.

@@ -13,7 +13,7 @@ from pathlib import Path
 from protoblend.admin.backup.lineage import is_relatives_round, list_sibling_first_rounds
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import ADMIN_VERIFIER_FILE, NodeBundle
-from protoblend.control.membership.disk.history import read_restore_snapshot
+from protoblend.control.membership.disk.history import read_restored_round
 from protoblend.control.state.joins import is_token_withdrawn
 from protoblend.control.state.machine import ClusterState
 from protoblend.protocol.tokens import compute_verifier
@@ -58,10 +58,8 @@ def is_own_state(
     if is_relatives_round(cluster, state.round):
         return False
     # The rounds of two restores of one cluster overlap, but their first states differ.
-    with contextlib.suppress(OSError, ValueError):
-        snapshot = read_restore_snapshot(data_directory)
-        if snapshot is not None and snapshot.round in list_sibling_first_rounds(cluster):
-            return False
+    if read_restored_round(data_directory) in list_sibling_first_rounds(cluster):
+        return False
     verifiers = {compute_verifier(cluster.admin_token.encode())}
     with contextlib.suppress(OSError, ValueError):
         verifiers.add(bytes.fromhex((bundle.directory / ADMIN_VERIFIER_FILE).read_text()))

@@ -14,6 +14,7 @@ from protoblend.cli.backup import _describe_credentials
 from protoblend.config.cluster import load_cluster
 from protoblend.config.node import RESTORE_FILE, NodeFiles
 from protoblend.control.log.sqlite_log import SqliteLog
+from protoblend.control.membership.disk.history import delete_restore_snapshot
 from protoblend.control.state import commands
 from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.joins import JoinTokenSummary
@@ -81,12 +82,17 @@ def test_a_rehearsals_disk_without_its_log_does_not_pass_for_the_clusters(machin
     assert token not in restored.list_tokens()
 
 
-def test_a_later_restore_of_the_same_backup_does_not_pass_for_an_earlier_one(machine, prod):
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_a_later_restore_of_the_same_backup_does_not_pass_for_an_earlier_one(
+    machine, prod, has_snapshot
+):
     backup = prod.create_backup()
     first, second = (machine.restore_backup(backup, prod, "nodes") for _ in range(2))
     token = second.issue_token("new")
     for cluster in (prod, second):
         cluster.stop()
+    if not has_snapshot:
+        delete_restore_snapshot(second.data_directory)
     first.lose_disk()
     shutil.copytree(second.data_directory, first.data_directory)
     restored = machine.restore_backup(backup, first, trusts=True, ignored=[second])

@@ -8,6 +8,7 @@ import hashlib
 import os
 
 from protoblend.config.node import NEW_CLUSTER_FILE, RESTORE_FILE, STARTED_FILE, NodeBundle
+from protoblend.control.membership.disk.history import delete_restore_snapshot
 from protoblend.runtime.files import PUBLIC_MODE, is_path_present, write_file
 
 
@@ -58,3 +59,4 @@ class Founding:
         if os.access(self._bundle.directory, os.W_OK) and not self.has_started():
             write_file(self._marker_path, self._bundle.config.cluster_id.encode(), PUBLIC_MODE)
         self._permit_path.unlink(missing_ok=True)
+        delete_restore_snapshot(self._bundle.data_directory)

@@ -7,8 +7,13 @@ from unittest.mock import Mock
 import pytest
 
 from protoblend.admin.provisioning.bundles import create_cluster, write_restore_snapshot
-from protoblend.config.node import NEW_CLUSTER_FILE, RESTORE_FILE, load_node_bundle
+from protoblend.config.node import NEW_CLUSTER_FILE, RESTORE_FILE, STARTED_FILE, load_node_bundle
 from protoblend.control.membership.disk.founding import Founding
+from protoblend.control.membership.disk.history import read_restored_round
+from protoblend.control.state.initial_state import create_initial_state, reserve_first_round
+from protoblend.control.state.snapshots import encode_state
+from protoblend.protocol.rounds import RoundSettings
+from protoblend.replication.voters import Membership
 
 
 @pytest.fixture
@@ -45,6 +50,20 @@ def test_a_restored_bundle_founds_only_its_own_snapshot(cluster, damage):
     write_restore_snapshot(cluster, b"state")
     assert load_founding(cluster).find_obstacle() is None
     damage(cluster.directory / "node1/data" / RESTORE_FILE)
+    assert "missing or damaged" in load_founding(cluster).find_obstacle()
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_restored_state_leaves_the_disk_once_the_cluster_has_run(cluster, is_damaged):
+    state = create_initial_state(RoundSettings(), Membership(voters={}), 0.0, None)
+    reserve_first_round(state, 5000)
+    write_restore_snapshot(cluster, b"damaged" if is_damaged else encode_state(state))
+    for _ in range(2):
+        load_founding(cluster).record_start()
+    directory = cluster.directory / "node1/data"
+    assert not (directory / RESTORE_FILE).exists()
+    assert read_restored_round(directory) == (None if is_damaged else 5000)
+    (cluster.directory / "node1" / STARTED_FILE).unlink()
     assert "missing or damaged" in load_founding(cluster).find_obstacle()
 
 
