@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import update_cluster
-from protoblend.reporting.absent_sites import ABSENT_SITES_FILE
+from protoblend.config.node import ABSENT_SITES_FILE
 from tests.cluster.test_dashboard import browser, open_page, sign_in, wait_until_listening  # noqa: F401
 from tests.support.api_client import ApiClient, create_upload_body
 from tests.support.cluster import run_cli, wait_until

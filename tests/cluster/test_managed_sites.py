@@ -22,6 +22,7 @@ from protoblend import (
     create_encoder,
 )
 from protoblend.config.cluster import load_cluster
+from protoblend.config.node import RESTORE_FILE
 from protoblend.site.joining import IDENTITY_FILE
 from tests.support.agent_rows import FEATURE_COUNT, draw_features
 from tests.support.api_client import ApiClient, create_upload_body
@@ -45,12 +46,11 @@ def token(api, monkeypatch):
 
 @pytest.fixture
 def open_site(api, token, tmp_path):
-    def open_with(site_id, cluster=api.cluster, **options):
+    def open_with(site_id, cluster=api.cluster, site_token=None, **options):
         options = {"encoder": create_encoder(FEATURE_COUNT), "feature_names": NAMES} | options
-        options |= {"ca": cluster.ca_path, "state_directory": tmp_path / site_id}
-        return Site(
-            site_id, JoinToken(token["token"]), options.pop("urls", cluster.urls), **options
-        )
+        options = {"ca": cluster.ca_path, "state_directory": tmp_path / site_id} | options
+        site_token = site_token or JoinToken(token["token"])
+        return Site(site_id, site_token, options.pop("urls", cluster.urls), **options)
 
     return open_with
 
@@ -257,35 +257,52 @@ def test_a_restore_keeps_settings_and_join_tokens_and_a_lost_site_joins_again(
     assert {item["token_id"]: item["use_count"] for item in tokens} == expected
 
 
-@pytest.mark.xfail(
+ISSUED_TOKEN = pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="replacement_reports_duplicate: the deleted device's sequences are taken in that round",
+    reason="replacement_reports_duplicate: a device cannot tell that its issued token is new",
 )
+
+
+@pytest.mark.parametrize("source", ["join", pytest.param("enroll", marks=ISSUED_TOKEN)])
 def test_a_device_that_replaces_one_in_the_round_of_its_upload_is_no_duplicate(
-    api, open_site, tmp_path
+    api, open_site, tmp_path, source
 ):
     api.close_round()
-    for name in ("old", "new"):
-        with open_site("replaced") as site:
-            site.send_upload()
-        if name == "old":
-            api.call_admin("POST", "/v1/admin/site-deletions", {"site_ids": ["replaced"]})
-            shutil.rmtree(tmp_path / "replaced")
+    with open_site(site_id := f"replaced-{source}") as site:
+        site.send_upload()
+    api.call_admin("POST", "/v1/admin/site-deletions", {"site_ids": [site_id]})
+    shutil.rmtree(tmp_path / site_id)
+    if source == "enroll":
+        api.change_sites([site_id])
+    with open_site(site_id, site_token=api.tokens.get(site_id)) as site:
+        receipt = site.send_upload()
+        site.add_samples(draw_features(LABELS, seed=0), LABELS)
+        assert site.send_upload().sequence > receipt.sequence > 1
     api.close_round()
-    (health,) = api.call_admin("GET", "/v1/admin/site-health?prefix=replaced")["sites"]
+    (health,) = api.call_admin("GET", f"/v1/admin/site-health?prefix={site_id}")["sites"]
     assert health["mode"] is not None
     with check_promise():
         assert health["mode"] != "duplicate"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="restore_lacks_expired_summaries: a backup does not hold `data/absent-sites`",
-)
+def test_a_joined_device_reports_a_copy_of_itself(api, open_site, tmp_path):
+    with open_site("copied") as site:
+        site.send_upload()
+        shutil.copytree(tmp_path / "copied", tmp_path / "copy")
+        api.close_round()
+        with open_site("copied", state_directory=tmp_path / "copy") as copy:
+            copy.add_samples(draw_features(LABELS, seed=0), LABELS)
+            copy.send_upload()
+        site.send_upload()
+    api.close_round()
+    (health,) = api.call_admin("GET", "/v1/admin/site-health?prefix=copied")["sites"]
+    assert health["mode"] == "duplicate"
+
+
+@pytest.mark.parametrize("command", ["restore", "recover"])
 def test_a_restore_keeps_the_health_of_a_site_whose_upload_has_expired(
-    start_cluster, new_directory, tmp_path
+    start_cluster, new_directory, tmp_path, command
 ):
     def get_gain(api):
         return api.call_admin("GET", "/v1/admin/site-health")["sites"][0]["gain"]
@@ -298,10 +315,13 @@ def test_a_restore_keeps_the_health_of_a_site_whose_upload_has_expired(
         assert get_gain(api) == 0.25
     run_cli("backup", tmp_path / "backup", "--cluster", local.directory)
     local.stop()
-    run_cli("restore", tmp_path / "backup", new_directory, "--nodes", 1)
-    gain = get_gain(ApiClient(load_cluster(new_directory)))
-    with check_promise():
-        assert gain == 0.25
+    arguments = [tmp_path / "backup"] if command == "restore" else ["--cluster", local.directory]
+    run_cli(command, *arguments, new_directory, "--nodes", 1)
+    assert not (new_directory / "node1/data" / RESTORE_FILE).exists()
+    api = ApiClient(load_cluster(new_directory))
+    assert get_gain(api) == 0.25
+    api.close_round()
+    assert get_gain(api) == 0.25
 
 
 def test_a_join_whose_reply_is_lost_costs_one_use_after_a_restart(

@@ -119,6 +119,7 @@ class OfflineCluster:
             get_snapshot=get_snapshot,
             list_rounds=list_rounds,
             get_records=get_records,
+            get_absent_sites=AsyncMock(return_value=None),
             pin_retention=AsyncMock(),
             release_retention=AsyncMock(),
         )

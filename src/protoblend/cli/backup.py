@@ -110,6 +110,11 @@ def back_up_cluster(
             f"{name} can be restored, but an aggregator that is down may hold the missing "
             "records; make another backup once every aggregator answers"
         )
+    if backup.summary_failure:
+        raise AdminError(
+            f"{name} can be restored, but lacks the health of the sites whose uploads have "
+            f"expired: {backup.summary_failure}; make another backup"
+        )
     try:
         call_cluster(cluster, lambda client: client.record_backup())
     except ProblemError as error:

@@ -10,8 +10,6 @@ from protoblend.reporting.site_table import Enrollment, Mask, SiteTable, match_r
 from protoblend.reporting.summaries import SUMMARY, Profile, Summaries, decode_scores
 from protoblend.rounds.index import Rows
 
-ABSENT_SITES_FILE = "absent-sites"
-
 
 class AbsentSites(msgspec.Struct, kw_only=True):
     format_version: Literal[1] = 1

@@ -17,6 +17,10 @@ from protoblend.runtime.files import open_atomically, write_file
 _Content = TypeVar("_Content")
 
 
+def encode_cache_file(content: object) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(content), 1)
+
+
 class CacheFile(Generic[_Content]):
     def __init__(self, path: Path, content_type: type[_Content]) -> None:
         self._path, self._backup_path = path, path.with_name(f"{path.name}.backup")

@@ -9,6 +9,10 @@ class LoadShortlists(Call):
     """Answered by `Shortlists`."""
 
 
+class ExportAbsentSites(Call):
+    """Answered by the bytes of an `ABSENT_SITES_FILE`."""
+
+
 class ReadFleetStatus(Call):
     """Answered by `FleetStatus`."""
 
@@ -31,4 +35,4 @@ class ReadHealthPage(Call):
     limit: int
 
 
-Query = LoadShortlists | ReadFleetStatus | ReadSitePage | ReadHealthPage
+Query = LoadShortlists | ExportAbsentSites | ReadFleetStatus | ReadSitePage | ReadHealthPage

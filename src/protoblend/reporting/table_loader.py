@@ -19,7 +19,7 @@ from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.sketches import STRATUM, compute_sketch
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 from protoblend.reporting.absent_sites import AbsentSites, collect_absent_sites
-from protoblend.reporting.cache_file import CacheFile
+from protoblend.reporting.cache_file import CacheFile, encode_cache_file
 from protoblend.reporting.inventory import list_reported_room_types
 from protoblend.reporting.live_nodes import LiveNodes
 from protoblend.reporting.restored_rounds import RestoredRounds
@@ -157,6 +157,12 @@ class TableLoader:
         """Takes no lock, because two nodes that load a table may call each other."""
         return self._file_content
 
+    async def export_absent_sites(self) -> bytes:
+        """Return the newest file of any live node, because a worker's or a new disk's may lag."""
+        contents = [self._file_content, *await self._fetch_absent_sites()]
+        newest = max(contents, key=lambda content: (content.round, len(content.site_ids)))
+        return await asyncio.to_thread(encode_cache_file, newest)
+
     async def prune_file(self) -> None:
         """Remove deleted sites from the file, also if another site now has their identifier.
 
@@ -176,6 +182,15 @@ class TableLoader:
             self._file_content = content or self._file_content
             write = self._file.start_write(self._file_content)
         await asyncio.wrap_future(write)
+
+    async def _fetch_absent_sites(self) -> list[AbsentSites]:
+        state = self._copy.current_state
+        if state is None or state.feature_level < FEATURE_LEVEL_0_4_0:
+            return []
+        responses = await self._live_nodes.call_all(
+            "read-absent-sites", None, AbsentSites, _NODE_TIMEOUT_SECONDS
+        )
+        return list(responses.values())
 
     async def _load_enrollment(self) -> Enrollment:
         state = self._copy.state
@@ -225,11 +240,8 @@ class TableLoader:
             is_missing[np.frombuffer(saved.rows, "<i8")] = False
 
         add_summaries(self._saved_sites)
-        if is_missing[rows].any() and state.feature_level >= FEATURE_LEVEL_0_4_0:
-            responses = await self._live_nodes.call_all(
-                "read-absent-sites", None, AbsentSites, _NODE_TIMEOUT_SECONDS
-            )
-            for content in responses.values():
+        if is_missing[rows].any():
+            for content in await self._fetch_absent_sites():
                 add_summaries(content)
         rows = rows[is_missing[rows]]
         if len(rows := rows[~_select_pooled_rounds(state, sites.latest_rounds[rows])]):

@@ -21,6 +21,8 @@ from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.replication.disk import ReadRequest
+from protoblend.reporting.queries import ExportAbsentSites
+from protoblend.rounds.compute_client import ComputeClient
 from protoblend.routes import context
 from protoblend.runtime.tasks import iterate_batches
 from protoblend.serving.access.changes import ChangeCommitter
@@ -29,8 +31,13 @@ from protoblend.serving.http.operations import MSGPACK_ONLY, Operation
 
 class BackupRoutes:
     def __init__(
-        self, follower: LogFollower, reader: RecordReader, committer: ChangeCommitter
+        self,
+        follower: LogFollower,
+        reader: RecordReader,
+        committer: ChangeCommitter,
+        compute: ComputeClient,
     ) -> None:
+        self._compute = compute
         self._committer = committer
         self._follower = follower
         self._reader = reader
@@ -104,6 +111,17 @@ class BackupRoutes:
         return context.create_msgpack_response(
             [records[key] for key in message.digests if key in records]
         )
+
+    @Operation(
+        "GET /v1/admin/absent-sites",
+        "Get the summaries of the sites whose uploads may have expired, for a backup",
+        {200: bytes},
+        is_served_without_writes=True,
+        media_types=MSGPACK_ONLY,
+    )
+    async def get_absent_sites(self, request: web.Request) -> web.Response:
+        content = await self._compute.call_directly(ExportAbsentSites(), bytes)
+        return context.create_msgpack_response(content)
 
     @Operation(
         "PUT /v1/admin/retention-pins/{pin_id}",

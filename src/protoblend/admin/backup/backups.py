@@ -50,8 +50,9 @@ from protoblend.config.cluster import (
     ClusterConfig,
     load_cluster,
 )
-from protoblend.config.node import NODE_CONFIG_FILE, ConfigError
+from protoblend.config.node import ABSENT_SITES_FILE, NODE_CONFIG_FILE, ConfigError
 from protoblend.control.state.machine import ClusterState
+from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.tokens import ADMIN_NAME, compute_verifier
 from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import SECRET_MODE
@@ -77,6 +78,8 @@ class Backup(NamedTuple):
     has_unreachable_records: bool
     # Rounds that expired before their copy, although the backup has an older one.
     expired_rounds: list[int]
+    # Why it lacks the summaries of the sites whose uploads have expired.
+    summary_failure: str | None = None
 
 
 class RestoreOptions(NamedTuple):
@@ -105,6 +108,7 @@ async def create_backup(
                 archive.writestr(CLUSTER_PREFIX + name, content)
         async with RetentionPin(client) as pin:
             state = decode_saved_state(await client.get_snapshot())
+            summary_failure = await _copy_absent_sites(client, archive)
             download = RoundDownload(client, archive, state, pin)
             await download.copy_rounds()
             states = {summary.round: summary.state for summary in await client.list_rounds()}
@@ -126,7 +130,18 @@ async def create_backup(
         lost_uploads,
         download.has_unreachable_records and bool(lost_rounds or lost_uploads),
         sorted(missed_rounds.intersection(state.closed_rounds)),
+        summary_failure,
     )
+
+
+async def _copy_absent_sites(client: AdminClient, archive: zipfile.ZipFile) -> str | None:
+    """Return the cause of a failure, which must not cost the backup."""
+    try:
+        if (content := await client.get_absent_sites()) is not None:
+            archive.writestr(ABSENT_SITES_FILE, content)
+    except UnavailableError as error:
+        return error.detail
+    return None
 
 
 def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Restoration:
@@ -168,7 +183,13 @@ def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Rest
                 "--trust-backup-tokens",
             )
         batches = _read_records(archive, state, options.skips_damage)
-        source = RestoreSource(state, header.created_at, batches, later, backup_directory)
+        absent_sites = None
+        if ABSENT_SITES_FILE in archive.namelist():
+            with _handle_damage(archive, options.skips_damage):
+                absent_sites = archive.read(ABSENT_SITES_FILE)
+        source = RestoreSource(
+            state, header.created_at, batches, later, backup_directory, absent_sites=absent_sites
+        )
         restoration = create_restored_cluster(source, directory, options.config, scratch_directory)
         restoration.notes.extend(later.named.log_failures)
         return restoration

@@ -1,6 +1,8 @@
 """Recovers from the permanent loss of a majority, from the disks of the surviving aggregators."""
 
+import contextlib
 import tempfile
+import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -19,6 +21,7 @@ from protoblend.admin.backup.unfetched_rounds import unseal_unfetched_rounds
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.config.cluster import Cluster, ClusterConfig
+from protoblend.config.node import ABSENT_SITES_FILE
 from protoblend.storage.segments import (
     UNREADABLE_FILE_ERRNOS,
     SegmentKey,
@@ -73,10 +76,20 @@ def recover_cluster(
             later,
             has_open_round=True,
             survivor_directories=tuple(survivor_directories),
+            absent_sites=_read_absent_sites(disks.stores),
         )
         restoration = create_restored_cluster(source, directory, config, scratch_directory)
         restoration.notes.extend(failures)
         return restoration
+
+
+def _read_absent_sites(stores: Sequence[SegmentStore]) -> bytes | None:
+    """Return the intact file of the disk with the newest checkpoint."""
+    for store in sorted(stores, key=lambda item: item.list_numbers("checkpoint")[-1:])[::-1]:
+        with contextlib.suppress(OSError, zlib.error):
+            zlib.decompress(content := (store.directory.parent / ABSENT_SITES_FILE).read_bytes())
+            return content
+    return None
 
 
 def _merge_segments(

@@ -32,13 +32,14 @@ from protoblend.admin.provisioning.issued import record_start_times
 from protoblend.admin.provisioning.ports import is_listening
 from protoblend.config.cluster import DEFAULT_FILES, Cluster, ClusterConfig, load_cluster
 from protoblend.config.generations import get_start_time
-from protoblend.config.node import ConfigError
+from protoblend.config.node import ABSENT_SITES_FILE, ConfigError
 from protoblend.control.state.commands import AuditRecord, CloseRound, RecordAudit
 from protoblend.control.state.initial_state import choose_first_round, reserve_first_round
 from protoblend.control.state.machine import ClusterState
 from protoblend.control.state.snapshots import encode_state
 from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.runtime.files import sync_path
+from protoblend.runtime.ownership import write_owned_file
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
 
 # Payloads by digest, and the segment that they belong to.
@@ -57,6 +58,8 @@ class RestoreSource(NamedTuple):
     has_open_round: bool = False
     # Bundles from the old nodes' machines.
     survivor_directories: tuple[Path, ...] = ()
+    # The content of an `ABSENT_SITES_FILE`.
+    absent_sites: bytes | None = None
 
 
 class Restoration(NamedTuple):
@@ -143,6 +146,9 @@ def create_restored_cluster(
     merge_key_records(state, key_history)
     snapshot = encode_state(state)
     bundles.write_restore_snapshot(cluster, snapshot)
+    if source.absent_sites is not None:
+        for path in data_directories:
+            write_owned_file(path / ABSENT_SITES_FILE, source.absent_sites)
     save_registry(cluster, snapshot)
     link = lineage.Link(
         directory=str(directory.resolve()),

@@ -391,6 +391,13 @@ class AdminClient:
         path = add_query("/v1/admin/snapshot", site_keys=site_keys, feature_level=FEATURE_LEVEL)
         return await self._transport.request("GET", path)
 
+    async def get_absent_sites(self) -> bytes | None:
+        """Return an `ABSENT_SITES_FILE`, or None from a node of 0.4.0 or earlier."""
+        with _suppress_problem(ErrorCode.NOT_FOUND):
+            body = await self._transport.request("GET", "/v1/admin/absent-sites")
+            return msgspec.msgpack.decode(body, type=bytes)
+        return None
+
     async def pin_retention(self, pin_id: str) -> None:
         """Let no round expire for `RETENTION_PIN_SECONDS`. Does nothing below feature level 5."""
         # A node of 0.3.1 lacks the route.

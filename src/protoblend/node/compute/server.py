@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS
-from protoblend.config.node import NodeBundle
+from protoblend.config.node import ABSENT_SITES_FILE, NodeBundle
 from protoblend.control.archive.manifests import ReceiptArchive
 from protoblend.delivery.blend_fetcher import BlendKey
 from protoblend.delivery.blend_source import BlendSource
@@ -20,7 +20,7 @@ from protoblend.protocol.site_health import HealthPage
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.node_client import NodeClient
 from protoblend.reporting import queries
-from protoblend.reporting.absent_sites import ABSENT_SITES_FILE, AbsentSites
+from protoblend.reporting.absent_sites import AbsentSites
 from protoblend.reporting.cache_file import CacheFile
 from protoblend.reporting.dashboard.fleet import Fleet
 from protoblend.reporting.dashboard.idle_runner import IdleRunner
@@ -202,6 +202,8 @@ class ComputeServer:
                 return msgspec.msgpack.encode(await answer(request))
             case queries.LoadShortlists():
                 return await load_shortlists(self._copy.state, self._tables)
+            case queries.ExportAbsentSites():
+                return await self._tables.export_absent_sites()
             case queries.ReadFleetStatus():
                 return await self._fleet.read_status()
             case queries.ReadSitePage():

@@ -84,7 +84,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Activity:
             encode_openapi_document,
         ),
         ClusterRoutes(follower, status, replication.upgrader, committer),
-        BackupRoutes(follower, replication.reader, committer),
+        BackupRoutes(follower, replication.reader, committer, compute),
         AccessRoutes(
             node.bundle,
             tls,

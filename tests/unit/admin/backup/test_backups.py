@@ -31,6 +31,12 @@ ENTRY_HEADER_SIZE_BYTES = 46
 COMMENT_LENGTH_OFFSET = 32
 
 
+def create_client(cluster, get_records):
+    client = AsyncMock(cluster=cluster.cluster, get_records=get_records)
+    client.get_absent_sites.return_value = b"summaries"
+    return client
+
+
 @pytest.fixture
 def backup(machine, prod):
     """A backup of three rounds with an upload each. The cluster is stopped."""
@@ -148,7 +154,7 @@ async def test_unreachable_records_of_expired_rounds_fail_no_backup(prod, tmp_pa
             raise UnavailableError("node2 does not answer")
         return []
 
-    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client = create_client(prod, get_records)
     client.get_snapshot.return_value = encode_state(prod.state)
     client.list_rounds.return_value = [] if has_expired else list_round_summaries(prod.state)
     result = await create_backup(client, tmp_path / "second")
@@ -179,7 +185,7 @@ def test_rounds_that_expire_during_a_backup_are_expired_in_its_restore(
     )
     for _ in range(5):
         close_sealed_round(machine, prod)
-    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client = create_client(prod, get_records)
     client.get_snapshot.return_value = encode_state(prod.state)
     for _ in range(later_round_count):
         close_sealed_round(machine, prod)
@@ -203,7 +209,7 @@ def restore_backup_without_round(machine, prod, missing_round):
 
     for _ in range(5):
         close_sealed_round(machine, prod)
-    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client = create_client(prod, get_records)
     client.get_snapshot.return_value = encode_state(prod.state)
     client.list_rounds.return_value = [s for s in list_round_summaries(prod.state) if s.round >= 5]
     result = asyncio.run(create_backup(client, path := machine.create_path("backup")))
@@ -243,7 +249,7 @@ def create_pinning_client(machine, prod, before_request):
     )
     for _ in range(5):
         close_sealed_round(machine, prod)
-    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client = create_client(prod, get_records)
     client.get_snapshot.side_effect = lambda: encode_state(prod.state)
     client.list_rounds.side_effect = lambda: list_round_summaries(prod.state)
     client.pin_retention.side_effect = change_pin
@@ -363,7 +369,7 @@ def test_a_payload_that_only_later_rounds_name_is_copied_or_reported(
         requested_digests.extend(digests)
         return [machine.payloads[digest] for digest in digests if digest in machine.payloads]
 
-    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client = create_client(prod, get_records)
     client.get_snapshot.return_value = encode_state(prod.state)
     client.list_rounds.return_value = list_round_summaries(prod.state)
     result = asyncio.run(create_backup(client, path := machine.create_path("backup")))
@@ -440,3 +446,12 @@ def test_an_unreadable_block_is_skipped_like_a_damaged_one(
     with pytest.raises(AdminError, match="not an intact backup"):
         machine.restore_backup(backup, prod)
     assert list(machine.restore_backup(backup, prod, skips=True).state.closed_rounds) == [1, 2, 3]
+
+
+def test_a_backup_without_the_absent_sites_says_so_and_can_be_restored(machine, prod):
+    client = create_client(prod, AsyncMock(return_value=[]))
+    client.get_snapshot.return_value = encode_state(prod.state)
+    client.get_absent_sites.side_effect = UnavailableError("no compute process")
+    backup = asyncio.run(create_backup(client, path := machine.create_path("backup")))
+    assert backup.summary_failure == "no compute process"
+    assert machine.restore_backup(path, prod, "host").list_tokens() == prod.list_tokens()
