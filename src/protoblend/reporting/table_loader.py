@@ -184,8 +184,7 @@ class TableLoader:
         await asyncio.wrap_future(write)
 
     async def _fetch_absent_sites(self) -> list[AbsentSites]:
-        state = self._copy.current_state
-        if state is None or state.feature_level < FEATURE_LEVEL_0_4_0:
+        if self._copy.state.feature_level < FEATURE_LEVEL_0_4_0:
             return []
         responses = await self._live_nodes.call_all(
             "read-absent-sites", None, AbsentSites, _NODE_TIMEOUT_SECONDS
