@@ -412,7 +412,9 @@ class AggregatorRole(Role):
 
     def get_disk_report(self) -> DiskReport | None:
         report, epoch = self._recorder.get_report(), self._admission.failing_epoch
-        return report and msgspec.structs.replace(report, failing_epoch=epoch)
+        return report and msgspec.structs.replace(
+            report, failing_epoch=epoch, is_nearly_full=self._probe.is_nearly_full
+        )
 
     def is_etcd_leader(self) -> bool:
         return self._recorder.is_disk_trusted and self._monitor.is_leader
@@ -454,7 +456,13 @@ class AggregatorRole(Role):
             return
         if rotator is None or rotator.member_start_time != start_time:
             rotator = self._wal_rotator = WalRotator(disk.wal_directory, self._etcd, start_time)
-        await rotator.check_files(state.settings, disk.get_wal_position())
+        is_nearly_full = self._probe.is_nearly_full or any(
+            item.disk and item.disk.is_nearly_full
+            for item in self._heartbeats.get_live_heartbeats().values()
+        )
+        await rotator.check_files(
+            state.settings, disk.get_wal_position(), is_nearly_full=is_nearly_full
+        )
         await rotator.pad_log(can_pad_log)
 
     def _is_member_starting(self) -> bool:

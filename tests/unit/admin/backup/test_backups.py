@@ -194,7 +194,7 @@ def test_rounds_that_expire_during_a_backup_are_expired_in_its_restore(
     prod.stop()
     state = machine.restore_backup(path, prod).state
     expected_rounds = list(range(1 + later_round_count, 6))
-    assert result == (len(expected_rounds), [], {}, False, [])
+    assert result == (len(expected_rounds), [], {}, False, [], None)
     assert machine.restoration.incomplete_rounds == []
     assert [number for number, _ in state.list_stored_rounds()] == expected_rounds
     assert state.oldest_upload_round == min(3 + later_round_count, 6)
@@ -267,7 +267,7 @@ def test_a_running_backup_loses_no_round_to_retention(machine, prod, monkeypatch
     monkeypatch.setattr(download, "time", SimpleNamespace(monotonic=lambda: machine.now))
     client = create_pinning_client(machine, prod, close_rounds)
     result = asyncio.run(create_backup(client, path := machine.create_path("backup")))
-    assert result == (3, [], {}, False, [])
+    assert result == (3, [], {}, False, [], None)
     close_sealed_round(machine, prod)
     assert len(prod.state.closed_rounds) == 3
     prod.stop()

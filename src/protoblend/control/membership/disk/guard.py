@@ -35,6 +35,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     confirmed_learner_id: int = 0
     # The epoch of this node's admission if that is failing, so that another node may go first.
     failing_epoch: int | None = None
+    # Whether another file of etcd's log could make the node refuse uploads.
+    is_nearly_full: bool = False
 
     @property
     def is_active(self) -> bool:

@@ -13,10 +13,13 @@ from protoblend.storage.segments import SEGMENT_DIRECTORY
 PROBE_INTERVAL_SECONDS = 1.0
 _PROBE_FILE = "probe"
 _STALL_SECONDS = 3.0
+# Two files of etcd's write-ahead log.
+_NEARLY_FULL_MARGIN_BYTES = 128_000_000
 
 
 class DiskProbe:
     def __init__(self, data_directory: Path, min_free_bytes: int) -> None:
+        self.is_nearly_full = False
         self._directory = data_directory
         self._min_free_bytes = min_free_bytes
         self._failure: str | None = None
@@ -45,7 +48,9 @@ class DiskProbe:
 
     def _write_file(self) -> str | None:
         try:
-            if shutil.disk_usage(self._directory).free < self._min_free_bytes:
+            usable_bytes = shutil.disk_usage(self._directory).free - self._min_free_bytes
+            self.is_nearly_full = usable_bytes < _NEARLY_FULL_MARGIN_BYTES
+            if usable_bytes < 0:
                 return f"the data directory has fewer than {self._min_free_bytes} bytes free"
             descriptor = os.open(self._directory / _PROBE_FILE, os.O_WRONLY | os.O_CREAT, 0o600)
             try:

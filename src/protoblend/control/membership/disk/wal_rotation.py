@@ -39,15 +39,17 @@ class WalRotator:
         self._min_sequence = 0
         self._first_time_ns = 0
 
-    async def check_files(self, settings: RoundSettings, position: wal.WalPosition | None) -> None:
+    async def check_files(
+        self, settings: RoundSettings, position: wal.WalPosition | None, *, is_nearly_full: bool
+    ) -> None:
         """Schedule the removal of each file that is damaged on the device, or too old.
 
-        `position` is the guard's last checksum of the log.
+        `position` is the guard's last checksum of the log. If any aggregator's disk
+        `is_nearly_full`, only damage justifies a new file.
         """
         paths = await asyncio.to_thread(self._list_files)
-        if await asyncio.to_thread(self._compute_newest_age, paths) > compute_max_file_age(
-            settings
-        ):
+        age_seconds = await asyncio.to_thread(self._compute_newest_age, paths)
+        if age_seconds > compute_max_file_age(settings) and not is_nearly_full:
             self._min_sequence = max(self._min_sequence, _get_sequence(paths[-1]) + 1)
         self._positions = {
             path.name: self._positions.get(path.name, wal.WalPosition(path.name)) for path in paths

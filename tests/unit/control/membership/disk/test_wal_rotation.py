@@ -30,10 +30,12 @@ class Member:
         if self.request_count % REQUESTS_PER_FILE == 0:
             self.create_file()
 
-    async def rotate_files(self, is_enabled=lambda: True):
+    async def rotate_files(self, is_enabled=lambda: True, is_nearly_full=False):
         """Return the number of new files."""
         file_count = len(self.paths)
-        await self.rotator.check_files(RoundSettings(), self.position)
+        await self.rotator.check_files(
+            RoundSettings(), self.position, is_nearly_full=is_nearly_full
+        )
         await self.rotator.pad_log(is_enabled)
         return len(self.paths) - file_count
 
@@ -100,3 +102,12 @@ async def test_padding_resumes_once_it_is_enabled(tmp_path):
 def test_two_files_span_the_receipt_retention_at_most(round_count, expected_hours):
     settings = RoundSettings(upload_retention_rounds=2, receipt_retention_rounds=round_count)
     assert compute_max_file_age(settings) == 3600 * expected_hours
+
+
+async def test_a_nearly_full_disk_gets_a_new_file_only_because_of_damage(tmp_path):
+    member = Member(tmp_path, 2)
+    os.utime(member.paths[0], (0, 0))
+    assert await member.rotate_files(is_nearly_full=True) == 0
+    assert await member.rotate_files() == 1
+    damage_file(member.paths[-1])
+    assert await member.rotate_files(is_nearly_full=True) == 2
