@@ -2,6 +2,8 @@
 
 import contextlib
 import fcntl
+import logging
+import os
 import shutil
 import tempfile
 from collections.abc import Sequence
@@ -35,14 +37,19 @@ from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.renewal import report_long_validity
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.config.cluster import Cluster
-from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
+from protoblend.config.node import NODE_CONFIG_FILE, NodeBundle, load_node_bundle
+from protoblend.control.membership.disk.identity import force_rejoin
 from protoblend.control.state.machine import MIN_VOTER_COUNT
 from protoblend.protocol.admin import NodeAddress, Role
 from protoblend.protocol.errors import ErrorCode, ProblemError
 
+logger = logging.getLogger(__name__)
+
 # A change of aggregators first copies every retained upload.
 CHANGE_TIMEOUT_SECONDS = 3600.0
 _REPLACED_PREFIX = "replaced-"
+# The retained data may grow by this factor during a refill.
+_REFILL_GROWTH_FACTOR = 1.25
 # In a new bundle, until a command has seen its local node join, or has printed how to start it.
 _JOINING_FILE = "joining"
 
@@ -280,12 +287,44 @@ async def replace_node(client: AdminClient, name: str) -> None:
         )
     await require_quorum_without(client, name)
     LocalCluster(cluster.directory).stop([name])
-    data_directory = load_node_bundle(cluster.get_bundle_directory(name)).data_directory
-    # The old data may hold one of only two copies of an upload until the node has caught up.
-    if data_directory.exists():
-        _move_contents_aside(data_directory)
+    bundle = load_node_bundle(cluster.get_bundle_directory(name))
+    if (data_directory := bundle.data_directory).exists():
+        _prepare_refill(bundle)
     await start_local_node(client, name)
-    # Also those of interrupted runs.
+    _delete_old_data(data_directory)
+
+
+def _prepare_refill(bundle: NodeBundle) -> None:
+    """An aggregator's old data may be one of only two copies until the node has caught up."""
+    directory, node = bundle.data_directory, bundle.config.node
+    # That includes the old data of interrupted runs.
+    required_bytes = _compute_size_bytes(directory) * _REFILL_GROWTH_FACTOR
+    if shutil.disk_usage(directory).free - bundle.config.min_free_disk_bytes >= required_bytes:
+        _move_contents_aside(directory)
+    elif node.role == "worker":
+        _move_contents_aside(directory)
+        _delete_old_data(directory)
+    else:
+        logger.warning(
+            "%s has no space for a second copy of its data, so %s verifies its files and fetches "
+            "only the damaged or missing records",
+            directory,
+            node.name,
+        )
+        force_rejoin(directory)
+
+
+def _compute_size_bytes(directory: Path) -> int:
+    size_bytes = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(OSError):
+                size_bytes += Path(parent, name).lstat().st_size
+    return size_bytes
+
+
+def _delete_old_data(data_directory: Path) -> None:
+    """Also that of interrupted runs."""
     for path in data_directory.glob(f"{_REPLACED_PREFIX}*"):
         shutil.rmtree(path)
 

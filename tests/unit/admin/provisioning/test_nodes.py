@@ -1,5 +1,6 @@
 """Commands that change the nodes can be repeated after an interruption."""
 
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -168,3 +169,22 @@ async def test_a_replaced_node_stays_on_its_linked_disk(tmp_path, monkeypatch):
     await nodes.replace_node(client, "node1")
     assert (tmp_path / "node1/data").resolve() == disk
     assert not any(disk.iterdir())
+
+
+@pytest.mark.parametrize("name", ["node1", "worker1"])
+async def test_a_replace_needs_no_space_for_a_second_copy(tmp_path, monkeypatch, name):
+    async def start_node(client, name):
+        kept_paths = {path.relative_to(directory) for path in directory.rglob("*.uploads")}
+        assert kept_paths == ({Path("1.uploads")} if name == "node1" else set())
+        assert not list(directory.rglob("progress"))
+
+    client = SimpleNamespace(cluster=create_cluster(tmp_path, [None] * 3, [None]))
+    ((directory := tmp_path / name / "data") / "etcd/member").mkdir(parents=True)
+    (directory / "etcd/member/progress").touch()
+    (directory / "1.uploads").write_bytes(bytes(1000))
+    usage = SimpleNamespace(free=load_node_bundle(tmp_path / name).config.min_free_disk_bytes + 900)
+    monkeypatch.setattr(nodes.shutil, "disk_usage", lambda _: usage)
+    monkeypatch.setattr(nodes, "require_quorum_without", AsyncMock())
+    monkeypatch.setattr(nodes, "start_local_node", start := AsyncMock(side_effect=start_node))
+    await nodes.replace_node(client, name)
+    start.assert_awaited_once()

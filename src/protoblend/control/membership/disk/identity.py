@@ -106,6 +106,11 @@ def read_disk_record(data_directory: Path) -> DiskRecord | None:
     return _read_file(data_directory, DiskRecord)
 
 
+def force_rejoin(data_directory: Path) -> None:
+    """Make a stopped node's disk `lost`. It keeps its records, and verifies each in the rejoin."""
+    (data_directory / MEMBER_DIRECTORY / _PROGRESS_FILE).unlink(missing_ok=True)
+
+
 class Disk:
     def __init__(self, data_directory: Path, cluster_id: str) -> None:
         self.directory = data_directory
