@@ -27,7 +27,8 @@ expire, and the limit of the sites that admission remembers during an overload. 
 
 Of 20 further cases of the matrix with `FAULT_LARGE_FLEET=1`, two missed their first blends before any restart, while they ran side by side
 on two cores: `3-nearly-full-leader` and `single_pass-kill-compute-segments-corrupt`. In both, the nodes' calls to each other timed out, and
-each passed alone. A lack of CPU time is the likely cause. No unscaled pair was run as a control.
+each passed alone. A lack of CPU time is the likely cause. A later run had that pair on two cores, and the unscaled pair on two others as a
+control. All four passed. The slowest blend of the large round took 42 s with scaling and 34 s without, so neither has much time to spare there.
 
 **Not scaled:** limits that change an answer, such as the cap on the receipts that are scanned after a restore, and the sizes of the
 reference set and of the cells, which are part of an algorithm version.
