@@ -71,6 +71,7 @@ Now `find_setting_columns` only takes settings out of the hold test, and every v
 | Has one value in all published samples | A hold in some classes, or in some blocks, stays a hold |
 | Has that value in 90% of the unlabelled rows | A sensor that stalled only while it was labelled is recognized. A changed setting returns to the hold test, where a few constant columns do no harm |
 | Needs another column that separates the classes: `n ln(total / residual squares) > 14 + 2 classes` | A stalled sensor beside a column of noise is withheld. The limit is strict, because each upload repeats the test |
+| Needs that column to fit the classes about as well as [a smooth drift](#drift-and-the-unlabelled-mean) | Labels come in runs |
 
 Cells are the mean error in people of one site among 8 labelled peers, with the same columns and 5 seeds. It has 66 labels, 9 labels of 0 to 2, or none.
 
@@ -80,5 +81,35 @@ Cells are the mean error in people of one site among 8 labelled peers, with the 
 | Settings leave the hold test | 0.55, 0.91, 0.56 | 0.61, 1.45, 0.58 | 0.55, 1.60, 2.63 |
 
 Nine labels did not separate the classes in any seed, so that site published no prototype, and still got its blend.
-The cost is that of 0.4.0: a sensor that has always been stalled shows its measurement in the unlabelled mean, and in its prototypes if a live column follows the count.
-Withholding that mean would leave sensors with settings and no labels without peers.
+A stalled sensor still shows its measurement in its prototypes if a live column follows the count, as in 0.4.0.
+
+## Drift and the unlabelled mean
+
+A review broke the design above [in two ways](bugs/bug-stalled-sensor-shows-measurement.md).
+
+**Drift.** The test of separation took samples for independent. Cells are the simulated stalled sensors, of 100, that pass it: with a ramp of 6 noise deviations, a random walk of 0.3 a sample,
+and a sine of amplitude 4. The last two columns are healthy sensors with 3 runs, which should pass.
+
+| Test | 3 runs of 30 | 11 runs of 6 | 8 runs of 15, 4 counts | 100 runs of a door counter | Healthy | One weak column |
+|---|---|---|---|---|---|---|
+| Independent samples | 100, 66, 77 | 100, 65, 100 | 83, 63, 73 | 98, 98, 99 | 100 | 100 |
+| Sample size reduced by the autocorrelation | 100, 49, 23 | 100, 62, 100 | 40, 22, 10 | 70, 38, 54 | 100 | 100 |
+| Classes must add to a polynomial in time | 0, 2, 72 | 2, 0, 1 | 0, 4, 20 | 0, 98, 3 | 100 | 12 |
+| Classes must fit better than that polynomial | 1, 8, 22 | 20, 28, 1 | 0, 5, 0 | 0, 0, 0 | 100 | 88 |
+| **Cosines must not fit clearly better** (20 seeds, whole model) | 5, 40, 60 | 95, 35, 25 | 0, 30, 0 | 10, 0, 0 | 100 | Not measured |
+
+The fourth withheld the weak sensor of an existing test, so the chosen one allows a statistic of 8. It protects sites whose counts recur. With one run for each count,
+a drift and a weak signal give nearly the same rows. The price is a healthy sensor with mostly settings, whose live columns all drift far more than people change them.
+
+**The mean.** It ignored holds. So it also showed a sensor that stalled after months, once the sample's live rows had expired. It now omits each measurement that is in over 32 of the
+512 rows, unless these rows are quiet. With under 256 other rows, the site keeps its previous mean or has none. Dropping every held row would leave no mean to a sensor that prints each
+measurement 6 times. The check runs when a mean is due, and took 0.05 to 0.4 s for 512 features.
+
+A sensor with 80% settings that its labels have not proven gets no mean either. Cells are its error in people, without labels and with 9, among 16 labelled peers in two cohorts, over 5 seeds.
+
+| | With `room_type` | Without tags |
+|---|---|---|
+| With the mean | 1.02, 1.33 | 1.02, 1.33 |
+| Without it | 1.01, 1.29 | No count, 3.64 |
+
+We accepted that cost, because a tag removes it, and the site's warning names the tag.

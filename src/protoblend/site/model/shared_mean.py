@@ -1,21 +1,31 @@
 """The mean embedding of a site's unlabelled rows, from which the cluster chooses its peers."""
 
 import hashlib
+import logging
 import math
 from typing import NamedTuple
 
 import numpy as np
 
 from protoblend.protocol.limits import MIN_UNLABELLED_COUNT
-from protoblend.site.arrays import Floats, compute_quantiles
+from protoblend.site.arrays import Floats, Rows, compute_quantiles
 from protoblend.site.encoder import FeatureEncoder
-from protoblend.site.model.unlabelled import UnlabelledRows
+from protoblend.site.model.unlabelled import UnlabelledRows, split_runs
+from protoblend.site.samples.prototypes import find_stalled_rows
+from protoblend.site.samples.store import SampleStore
 
 DAY_SECONDS = 86400.0
 # A larger step forward corrects the clock, as after a boot in 1970.
 _MAX_STEP_SECONDS = 365 * DAY_SECONDS
 # A row is left out if its squared distance to the median exceeds this multiple of most rows'.
 _GLITCH_RATIO = 1e4
+_STALL_WARNING = (
+    "the site shares no new unlabelled mean, because at least 80% of the features do not change in "
+    "many rows. Check that the sensor measures anew for each row. If those features are settings, "
+    "give the site the tag room_type, by which it then finds its peers"
+)
+
+_logger = logging.getLogger("protoblend.site")
 
 
 class SharedMean(NamedTuple):
@@ -33,7 +43,11 @@ class SharedMean(NamedTuple):
 
 
 def update_shared_mean(
-    mean: SharedMean | None, unlabelled: UnlabelledRows, encoder: FeatureEncoder, now: float
+    mean: SharedMean | None,
+    unlabelled: UnlabelledRows,
+    store: SampleStore,
+    encoder: FeatureEncoder,
+    now: float,
 ) -> SharedMean | None:
     """Return the mean to publish at `now`.
 
@@ -55,13 +69,18 @@ def update_shared_mean(
             return mean
     features = unlabelled.sample["features"]
     rows = encoder.encode(features)
-    rows = rows[np.isfinite(rows).all(axis=1)]
+    if _count_distinct_rows(rows) < MIN_UNLABELLED_COUNT:
+        return mean
+    is_stalled = find_stalled_rows(store, split_runs(features))
+    if np.count_nonzero(~is_stalled) < MIN_UNLABELLED_COUNT:
+        _logger.warning(_STALL_WARNING)
+    rows = rows[np.isfinite(rows).all(axis=1) & ~is_stalled]
     if len(rows) < MIN_UNLABELLED_COUNT:
         return mean
     median = compute_quantiles(rows, 0.5)
     distances = np.array([np.square(row - median).sum() for row in rows])
     rows = rows[distances <= _GLITCH_RATIO * np.quantile(distances, 0.9)]
-    if len({row.tobytes() for row in rows}) < MIN_UNLABELLED_COUNT:
+    if _count_distinct_rows(rows) < MIN_UNLABELLED_COUNT:
         return mean
     # Means may share rows with each other and with prototypes. With secret weights that differ
     # in every mean, no difference of uploads cancels those rows and leaves a single one.
@@ -72,3 +91,7 @@ def update_shared_mean(
     return SharedMean(
         encoder.space, embedding, len(rows), unlabelled.refresh_index, first_published_at, now
     )
+
+
+def _count_distinct_rows(rows: Rows) -> int:
+    return len({row.tobytes() for row in rows})

@@ -6,6 +6,7 @@ always `[block, row, feature]`. See journal/held-measurements.md.
 
 from collections.abc import Callable
 from functools import cached_property
+from typing import TypeVar, cast
 
 import numpy as np
 
@@ -35,8 +36,14 @@ _MIN_STEP_RATIO = 10
 _RANGE_RATIO = 1.7
 # A column separates classes if its likelihood-ratio statistic exceeds this, plus 2 for each class.
 _MIN_SEPARATION_STATISTIC = 14
+# It does not if the same statistic favours a smooth drift over the classes by more than this.
+_MAX_DRIFT_STATISTIC = 8
 # A setting has its value in this share of the unlabelled rows. The others may be glitches.
 _MIN_SETTING_SHARE = 0.9
+# A measurement in more of a site's unlabelled rows than this is a stall.
+_MAX_HOLD_ROW_COUNT = 32
+
+_Rows = TypeVar("_Rows", Floats, Rows)
 
 
 class HoldDetector:
@@ -85,6 +92,20 @@ class HoldDetector:
             else:
                 previous = rows[index, :1]
         return is_selected
+
+    def find_stalled_rows(self, runs: Floats) -> Booleans:
+        """Mark the rows of `[run, row, feature]` that belong to a long hold, in one flat array."""
+        rows, blocks = np.concatenate(runs), runs[:, [0, runs.shape[1] // 2, -1]]
+        is_checked, is_stalled = np.zeros((2, len(rows)), bool)
+        for index in runs.shape[1] * np.flatnonzero(self.find_held_blocks(blocks)):
+            if is_checked[index]:
+                continue
+            is_checked |= (is_match := self._match_rows(rows, rows[[index]]))
+            if is_match.sum() > _MAX_HOLD_ROW_COUNT:
+                held = split_blocks(rows[is_match])
+                if self.find_quiet_blocks(held, np.ones(len(held), bool)).mean() < 1 / 2:
+                    is_stalled |= is_match
+        return np.asarray(is_stalled)
 
     def estimate_held_spreads(self, rows: Floats, is_held: Booleans) -> Floats:
         """Return `[block, feature]`: a held value's standard deviation, and 0 for any other."""
@@ -154,10 +175,17 @@ class HoldDetector:
         return np.asarray(second * np.sort(gains)[:, [gains.shape[1] // 2]])
 
 
+def split_blocks(rows: _Rows) -> _Rows:
+    """Return the whole blocks of `[row, feature]`."""
+    count = len(rows) // BLOCK_SIZE
+    return cast(_Rows, rows[: count * BLOCK_SIZE].reshape(count, BLOCK_SIZE, rows.shape[1]))
+
+
 def find_setting_columns(features: Rows, labels: Integers, unlabelled_features: Rows) -> Booleans:
     """Mark the columns of `[row, feature]` that are settings, and so no part of a measurement.
 
     They have one value at the whole site, while another column separates the classes of `labels`.
+    The rows are in order of time.
     """
     is_setting = np.asarray((features == features[0]).all(axis=0) & (features[0] != 0))
     match_counts = (unlabelled_features == features[0]).sum(axis=0)
@@ -168,7 +196,7 @@ def find_setting_columns(features: Rows, labels: Integers, unlabelled_features: 
 
 
 def _has_separating_column(features: Rows, labels: Integers) -> bool:
-    """Test each column of `features` for class means that differ by more than chance."""
+    """Test each column of `features` for class means that differ by more than chance or drift."""
     classes = np.unique(labels)
     residual_squares = sum(
         features[labels == label].var(axis=0, dtype=np.float64) * (labels == label).sum()
@@ -176,7 +204,14 @@ def _has_separating_column(features: Rows, labels: Integers) -> bool:
     )
     total_squares = features.var(axis=0, dtype=np.float64) * len(labels)
     min_ratio = np.exp((_MIN_SEPARATION_STATISTIC + 2 * len(classes)) / len(labels))
-    return bool((total_squares > min_ratio * residual_squares).any())
+    # Labels come in runs, so a drifting column also differs between the classes. A smooth curve
+    # with as many parameters then fits it better. These cosines are orthonormal.
+    phases = np.pi * (np.arange(len(labels)) + 0.5) / len(labels)
+    cosines = np.sqrt(2 / len(labels)) * np.cos(np.outer(np.arange(1, len(classes)), phases))
+    drift_residual_squares = total_squares - np.square(cosines @ features).sum(axis=0)
+    max_ratio = np.exp(_MAX_DRIFT_STATISTIC / len(labels))
+    is_separating = total_squares > min_ratio * residual_squares
+    return bool((is_separating & (residual_squares <= max_ratio * drift_residual_squares)).any())
 
 
 def _compute_spreads(rows: Floats | Rows) -> Floats:

@@ -9,7 +9,7 @@ import numpy as np
 from protoblend.site.arrays import Booleans, ClassMeans, Floats, Integers, Rows, find_finite_rows
 from protoblend.site.encoder import Encoder, FeatureEncoder
 from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE
-from protoblend.site.samples.holds import HoldDetector, find_setting_columns
+from protoblend.site.samples.holds import HoldDetector, find_setting_columns, split_blocks
 from protoblend.site.samples.masking import Blocks, mask_held_values, mask_sum
 from protoblend.site.samples.store import SampleStore
 
@@ -36,17 +36,9 @@ def compute_prototypes(
     classes, secret = _encode_classes(store, encoder), store.mask_secret
     labels, counts, means, held_class_count = [], [], [], 0
     if classes:
-        site_indices = _group_samples(store, store.find_published_samples())[0].ravel()
-        site_features = store.samples["features"][site_indices]
-        is_setting = find_setting_columns(
-            site_features,
-            store.samples["label"][site_indices],
-            site_features[:0] if unlabelled_features is None else unlabelled_features,
-        )
+        site_features, is_setting = _find_settings(store, unlabelled_features)
         # The detector ignores zeros.
-        detector = HoldDetector(
-            (site_features * ~is_setting).reshape(-1, BLOCK_SIZE, len(is_setting))
-        )
+        detector = HoldDetector(split_blocks(site_features * ~is_setting))
     for label, (rows, is_member) in classes.items():
         blocks = _create_blocks(store, is_member)
         measurements = blocks.rows * ~is_setting
@@ -88,6 +80,30 @@ def compute_prototypes(
         _logger.warning(_HELD_WARNING)
     means_array = np.reshape(means, (-1, encoder.dimension))
     return ClassMeans(np.array(labels, np.int64), np.array(counts, np.float64), means_array)
+
+
+def find_stalled_rows(store: SampleStore, runs: Rows) -> Booleans:
+    """Mark the unlabelled rows of `[run, row, feature]` whose mean would show one measurement."""
+    site_features, is_setting = _find_settings(store, features := np.concatenate(runs))
+    # The samples show the site's spread even if every unlabelled row is held.
+    features = site_features if len(site_features) >= BLOCK_SIZE**2 else features
+    detector = HoldDetector(split_blocks(features * ~is_setting))
+    return detector.find_stalled_rows(runs.astype(np.float64) * ~is_setting)
+
+
+def _find_settings(store: SampleStore, unlabelled_features: Rows | None) -> tuple[Rows, Booleans]:
+    """Return the rows of the published blocks, and a mask of the columns that are settings."""
+    features, is_published = store.samples["features"], store.find_published_samples()
+    if not is_published.any():
+        return features[:0], np.zeros(features.shape[1], bool)
+    indices, order = _group_samples(store, is_published)[0].ravel(), store.find_valid_indices()
+    order = order[np.isin(order, indices)]
+    is_setting = find_setting_columns(
+        features[order],
+        store.samples["label"][order],
+        features[:0] if unlabelled_features is None else unlabelled_features,
+    )
+    return features[indices], is_setting
 
 
 def _encode_mean(

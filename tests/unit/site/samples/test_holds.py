@@ -100,19 +100,23 @@ def test_sensor_that_holds_every_measurement_shares(run_length):
     assert compute_error(prototype, rows.mean(axis=0)) < 0.2
 
 
+def create_ordinary_rows(noise):
+    return {
+        "integers": (MEANS + noise).round(),
+        "quiet integers": (MEANS + 0.4 * noise).round(),
+        "three integers": (MEANS + noise).round()[:, :3],
+        "sparse counts": (noise > 1.5) * np.arange(1, 33),
+        "common factor": MEANS + noise[:, :1] + 0.05 * noise,
+        "only a common factor": MEANS + noise[:, :1],
+        "proportional columns": MEANS * (5 + noise[:, :1]),
+        "zero padding": (MEANS + noise) * (np.arange(32) < 2),
+        "saturation": np.where(np.arange(32) < 2, MEANS + noise, 255),
+        "settings": np.c_[np.tile([6, 20, -92, 1, 7], (len(noise), 1)), noise[:, 0]],
+    }
+
+
 NOISE = np.random.default_rng(5).normal(size=(150, FEATURE_COUNT))
-ORDINARY_ROWS = {
-    "integers": (MEANS + NOISE).round(),
-    "quiet integers": (MEANS + 0.4 * NOISE).round(),
-    "three integers": (MEANS + NOISE).round()[:, :3],
-    "sparse counts": (NOISE > 1.5) * np.arange(1, 33),
-    "common factor": MEANS + NOISE[:, :1] + 0.05 * NOISE,
-    "only a common factor": MEANS + NOISE[:, :1],
-    "proportional columns": MEANS * (5 + NOISE[:, :1]),
-    "zero padding": (MEANS + NOISE) * (np.arange(32) < 2),
-    "saturation": np.where(np.arange(32) < 2, MEANS + NOISE, 255),
-    "settings": np.c_[np.tile([6, 20, -92, 1, 7], (150, 1)), NOISE[:, 0]],
-}
+ORDINARY_ROWS = create_ordinary_rows(NOISE)
 
 
 @pytest.mark.parametrize("name", ORDINARY_ROWS)
@@ -206,13 +210,74 @@ def test_constant_columns_are_a_hold_if_they_vary_in_unlabelled_rows(is_glitch):
     assert bool(model.build_upload().classes) == is_glitch
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="stall_looks_like_settings")
-def test_upload_does_not_show_the_measurement_of_a_sensor_that_was_always_stalled():
-    model, rows = create_model(0), hold_rows(draw_rows(600))
+@pytest.mark.parametrize("ordinary_count", [0, 60])
+@pytest.mark.parametrize("change", ["none", "glitches", "two holds", "integers"])
+def test_stalled_sensor_has_no_unlabelled_mean(caplog, ordinary_count, change):
+    model, rows = create_model(ordinary_count), draw_rows(600, deviation=3)
+    rows = hold_rows(rows, 300 if change == "two holds" else None, live_count=4)
+    if change == "glitches":
+        rows[::50] = draw_rows(12, 7)
+    model.add_unlabelled_rows(rows.round() if change == "integers" else rows)
+    assert model.build_upload().get_unlabelled_mean() is None
+    assert "no new unlabelled mean" in caplog.text
+
+
+def test_samples_expose_a_stall_with_a_changing_gain():
+    model, gains = create_model(), np.random.default_rng(3).normal(1, 0.05, (600, 1))
+    model.add_unlabelled_rows(hold_rows(draw_rows(600)) * gains)
+    assert model.build_upload().get_unlabelled_mean() is None
+
+
+def test_unlabelled_mean_omits_a_long_hold():
+    model, rows = create_model(0), draw_rows(512)
+    rows[:192] = hold_rows(rows[:192])
     model.add_unlabelled_rows(rows)
-    mean = model.build_upload().get_unlabelled_mean()
+    upload = model.build_upload()
+    assert upload.unlabelled_count == 320
+    assert compute_error(upload.get_unlabelled_mean(), rows[192:].mean(axis=0)) < 0.05
+
+
+@pytest.mark.parametrize(
+    "name",
+    [*sorted(ORDINARY_ROWS.keys() - {"three integers", "sparse counts"}), "short holds", "quiet"],
+)
+def test_unlabelled_mean_has_all_ordinary_rows(name):
+    """The two other kinds have repeated or flat rows, which no mean has."""
+    rows = create_ordinary_rows(np.random.default_rng(5).normal(size=(512, FEATURE_COUNT))) | {
+        "short holds": hold_rows(draw_rows(512), 32),
+        "quiet": draw_quiet_rows(600),
+    }
+    model = SiteModel(create_encoder(rows[name].shape[1]))
+    model.add_unlabelled_rows(rows[name])
+    assert model.build_upload().unlabelled_count == 512
+
+
+def test_sensor_with_proven_settings_has_an_unlabelled_mean():
+    model, rows, _ = create_constant_model()
+    unlabelled_rows = np.tile(rows[0], (512, 1))
+    unlabelled_rows[:, -2:] = draw_rows(512)[:, -2:]
+    model.add_unlabelled_rows(unlabelled_rows)
+    assert model.build_upload().unlabelled_count == 512
+
+
+@pytest.mark.parametrize("labels", [[0, 4, 8], [0, 9, 2, 5, 9, 0, 5, 2], [*range(6), 4, 3, 2, 1]])
+@pytest.mark.parametrize("is_shuffled", [False, True])
+def test_stalled_sensor_whose_live_column_drifts_shares_nothing(labels, is_shuffled):
+    labels = np.repeat(labels, 30)
+    rows, times = hold_rows(draw_rows(len(labels))), 1e9 + np.arange(len(labels))
+    rows[:, -1] += np.linspace(0, 10, len(labels))
+    order = np.random.default_rng(0).permutation(len(labels)) if is_shuffled else slice(None)
+    model = create_model(0)
+    model.add_samples(rows[order], labels[order], times[order])
+    assert not model.build_upload().classes
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="stall_looks_like_settings")
+def test_stalled_sensor_whose_live_column_follows_the_count_does_not_show_its_measurement():
+    model, rows, _ = create_constant_model(live_count=1)
+    prototypes = model.build_upload().get_prototypes()
     with check_promise():
-        assert mean is None or compute_error(mean[:-1], rows[0, :-1]) > 0.4
+        assert all(compute_error(row[:-1], rows[0, :-1]) > 3 * 0.4 for row in prototypes)
 
 
 def test_hold_of_the_live_columns_of_such_a_sensor_is_withheld():

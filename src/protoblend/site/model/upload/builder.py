@@ -34,7 +34,9 @@ def build_upload(
     encoder, mean = state.encoder, None
     tags = tags | _build_status_tags(state, fit, scoring, MAX_TAG_COUNT - 1 - len(tags))
     if state.shares_unlabelled_mean:
-        mean = update_shared_mean(state.shared_mean, state.unlabelled, encoder, time.time())
+        mean = update_shared_mean(
+            state.shared_mean, state.unlabelled, state.window, encoder, time.time()
+        )
         state = state._replace(shared_mean=mean)
         mean = mean if mean and mean.space == encoder.space else None
     store = state.window.create_empty(encoder.feature_count) if fit.is_moved else state.window
