@@ -49,6 +49,8 @@ _POLL_INTERVAL_SECONDS = 1.0
 _SETTINGS_TIMEOUT_SECONDS = 5.0
 # A background upload reads older settings again.
 _MAX_SETTINGS_AGE_SECONDS = 1.0
+# Half of the default round. In a longer window for its upload, a site checks the open round.
+_MAX_UNCHECKED_WINDOW_SECONDS, _CHECK_INTERVAL_SECONDS = 300.0, 30.0
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -243,9 +245,26 @@ class RoundRunner:
             await asyncio.wait([poll], timeout=current.seconds_until_close + _POLL_INTERVAL_SECONDS)
         # In a large fleet, the window has already spread the uploads, so one request is enough.
         window_seconds = max(0, current.seconds_until_close / 2 - window_seconds)
-        await asyncio.sleep(delay_seconds := random.uniform(0, window_seconds))
+        delay_seconds = random.uniform(0, window_seconds)
+        if window_seconds > _MAX_UNCHECKED_WINDOW_SECONDS:
+            await self._sleep_within_round(current.round, delay_seconds)
+        else:
+            await asyncio.sleep(delay_seconds)
         if delay_seconds > _MAX_SETTINGS_AGE_SECONDS:
             await self._fetch_settings(schedule.seconds_until_close / 2)
+
+    async def _sleep_within_round(self, round_number: int, delay_seconds: float) -> None:
+        """Return early if an operator closes that round, or moves its close forward."""
+        schedule, end_time = self._client.schedule, time.monotonic() + delay_seconds
+        while end_time - time.monotonic() > (
+            interval_seconds := max(_CHECK_INTERVAL_SECONDS, schedule.get_request_window()[1])
+        ):
+            await asyncio.sleep(interval_seconds)
+            current = await self._run_call(self._client.get_current_round, DEFAULT_TIMEOUT_SECONDS)
+            if current.round != round_number:
+                return
+            end_time = min(end_time, time.monotonic() + current.seconds_until_close / 2)
+        await asyncio.sleep(end_time - time.monotonic())
 
     async def _wait_for_new_token(self, previous_token: str | None) -> None:
         with contextlib.suppress(TimeoutError):

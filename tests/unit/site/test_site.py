@@ -152,6 +152,30 @@ async def test_background_upload_has_the_settings_that_changed_during_its_delay(
     assert [cluster.uploads[number, 1].tags["room_type"] for number in (1, 2)] == ["bus", "tram"]
 
 
+@pytest.mark.parametrize("is_closed", [False, True])
+async def test_site_notices_an_early_close_before_its_upload_time(
+    cluster, create_site, monkeypatch, is_closed
+):
+    delays = []
+
+    def draw_delay(_, max_seconds):
+        delays.append(max_seconds if max_seconds > 300 else 0)
+        return delays[-1]
+
+    monkeypatch.setattr(rounds, "random", SimpleNamespace(uniform=draw_delay))
+    monkeypatch.setattr(rounds, "_CHECK_INTERVAL_SECONDS", 0.05, raising=False)
+    create_site().start()
+    await wait_until(lambda: (1, 1) in cluster.uploads)
+    cluster.close_round()
+    cluster.close_time += 3000
+    await wait_until(lambda: any(delays))
+    if is_closed:
+        cluster.close_round()
+    else:
+        cluster.close_time = 0
+    await wait_until(lambda: (2 + is_closed, 1) in cluster.uploads)
+
+
 async def test_starting_agent_needs_one_connection_and_repeats_no_request(cluster, create_site):
     cluster.set_fault(delay_responses(0.05))
     site = create_site()
