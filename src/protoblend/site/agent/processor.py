@@ -16,7 +16,11 @@ from protoblend.csv_input.rows import COUNTER_ROW_COUNT, Row, RowReader, find_co
 from protoblend.csv_input.times import TimeKind, format_time
 from protoblend.site.agent.output import Count, CountFormatter
 from protoblend.site.agent.repeated_hours import RepeatedHourTracker
-from protoblend.site.agent.zone_change import check_saved_zone, select_zone_of_naive_rows
+from protoblend.site.agent.zone_change import (
+    OffsetTracker,
+    check_saved_zone,
+    select_zone_of_naive_rows,
+)
 from protoblend.site.errors import StateError
 from protoblend.site.labels import decode_time_zone, encode_time_zone
 from protoblend.site.site import Site
@@ -53,7 +57,7 @@ class RowProcessor:
         self._needs_time_of_day = bool((formatter.period_seconds or 0) % 86400)
         self._reported_causes: set[str] = set()
         self._last_time: float | None = None
-        self._repeated_hours = RepeatedHourTracker()
+        self._repeated_hours, self._offsets = RepeatedHourTracker(), OffsetTracker()
         # ABSOLUTE or NAIVE: that of this run's first row with either.
         self._time_kind: TimeKind | None = None
         self._first_features: list[NDArray[np.float64]] = []
@@ -171,6 +175,9 @@ class RowProcessor:
         if self._time_kind is None and kind in (TimeKind.ABSOLUTE, TimeKind.NAIVE):
             self._set_time_kind(kind, seconds)
         if kind is self._time_kind and not fold_seconds:
+            is_live = kind is TimeKind.NAIVE and not reader.is_file
+            if is_live and (offset := self._offsets.measure_offset(seconds, time.time())):
+                self._store.settings.row_clock_offset = offset
             return seconds
         name = reader.time_name or ""
         if kind is TimeKind.RELATIVE:
@@ -207,7 +214,8 @@ class RowProcessor:
         history, reader = self._store.row_history, self._reader
         zone = decode_time_zone(self._store.settings.row_time_zone)
         if not is_naive:
-            return select_zone_of_naive_rows(seconds, reader.options.time_zone, zone)
+            offset = self._store.settings.row_clock_offset
+            return select_zone_of_naive_rows(seconds, reader.options.time_zone, zone, offset)
         with contextlib.suppress(OSError):
             if (
                 history

@@ -45,6 +45,8 @@ class SiteSettings(msgspec.Struct):
     has_naive_times: bool = False
     # The zone that was last stated for times without an offset. See `encode_time_zone`.
     row_time_zone: str | int | None = None
+    # The latest hour of live times without an offset, and their lead over the device's clock.
+    row_clock_offset: tuple[int, int] | None = None
     # The values of the cluster's space definitions, by key.
     definitions: dict[str, str] = {}
     # What was applied to the user's encoder, and that encoder's space.

@@ -142,7 +142,7 @@ class SiteStore(SiteContent):
         """
         if has_naive_times == self.settings.has_naive_times:
             return
-        self.settings.has_naive_times = has_naive_times
+        self.settings.has_naive_times, self.settings.row_clock_offset = has_naive_times, None
         if self.model and time_zone:
             convert = convert_to_clock_times if has_naive_times else convert_from_wall_clock
             self._convert_times(functools.partial(convert, time_zone=time_zone))
