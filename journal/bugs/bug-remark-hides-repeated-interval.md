@@ -6,9 +6,12 @@
 
 **Fix.** Both checks for repeats leave out the columns of remarks, also if they are ignored.
 
-**Open: `ignored_column_hides_repeated_interval`.** Any other ignored column may name the door, and
-`--ignore-column` is how doors are added up. Two overlapping exports with a column `export` have the form
-of two doors that omit their intervals of zeros.
+**Other ignored columns** hid a repeat too, because `--ignore-column` is how doors are added up. Now a column must show that
+it names doors: by its name, or by having few values whose series are no copies. Two series are copies if they agree where
+they overlap, except in the last interval. Requiring the name would have refused every working file with a column `Eingang`.
+The price is a refusal of such a file if one door has only one line, or if two count alike. Renaming the column settles it.
 
-**Tests.** `test_remarks_do_not_hide_a_repeated_interval` and `test_remarks_do_not_hide_a_repeated_export` in
+**Open: `ignored_column_hides_repeated_interval`.** Exports that differ in several common intervals have the form of two doors.
+
+**Tests.** `test_remarks_do_not_hide_a_repeated_interval` and the tests after it in
 `tests/unit/site/agent/test_label_file.py`.

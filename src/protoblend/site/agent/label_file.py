@@ -23,6 +23,7 @@ from protoblend.site.agent.future_lines import (
 from protoblend.site.agent.label_table import LabelLine, LabelOptions, LabelTable
 from protoblend.site.agent.passages import compute_occupancy
 from protoblend.site.agent.repeated_hours import convert_to_wall_clock, resolve_repeated_times
+from protoblend.site.agent.repeated_intervals import refuse_repeated_intervals
 from protoblend.site.labels import (
     DEFAULT_MAX_HOLD_SECONDS,
     NO_LABEL,
@@ -75,7 +76,7 @@ def read_label_file(
             if ends is None and table.time_marks == "start":
                 ends = starts + _find_lengths(-starts, np.median)
             if ends is not None and not label_options.is_cumulative:
-                _refuse_repeated_intervals(lines, starts)
+                refuse_repeated_intervals(lines, starts.tolist(), table.other_names)
             indices, starts, ends, counts, errors, last_passage_time = compute_occupancy(
                 starts, ends, counts, label_options, options.time_zone
             )
@@ -183,20 +184,6 @@ def _refuse_afternoon_hours(lines: list[LabelLine], starts: NDArray[np.float64])
                 index,
                 "its hour may be in the afternoon; if so, write the hours from 13 to 23, and "
                 "otherwise sort the lines",
-            )
-
-
-def _refuse_repeated_intervals(lines: list[LabelLine], starts: NDArray[np.float64]) -> None:
-    """Unnamed doors give every interval equally many lines. An open one may be exported twice."""
-    keys = list(zip(starts.tolist(), (line.other_cells for line in lines), strict=True))
-    line_counts = collections.Counter(keys)
-    min_count = min(line_counts.values())
-    for index in reversed(range(len(keys))):
-        if line_counts[keys[index]] > min_count:
-            raise PeriodError(
-                index,
-                "an earlier line has the same interval. Delete the incomplete one, or if it is "
-                "another door's, add a column that names the door",
             )
 
 

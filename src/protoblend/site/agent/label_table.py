@@ -104,6 +104,11 @@ class LabelTable(Table[LabelLine]):
         """Whether each line is one person."""
         return self._has_directions and not self._count_indices
 
+    @property
+    def other_names(self) -> list[str]:
+        """The names of the columns of `LabelLine.other_cells`."""
+        return [cell for i, cell in enumerate(self.header.cells) if i not in self._line_indices]
+
     def _assign_roles(self, pool: ColumnPool) -> None:
         self._take_count_columns(pool)
         self._take_time_columns(pool)

@@ -1,4 +1,5 @@
 import io
+import itertools
 from datetime import time, timedelta, timezone
 
 import pytest
@@ -365,15 +366,64 @@ def test_remarks_do_not_hide_a_repeated_export():
         read_labels("time,in,out,note\n" + "".join(lines), time_marks="end", **PASSAGES)
 
 
+def read_series(name, *series):
+    """Each of `series` has the entries of one value of the column `name`, or None for no line."""
+    lines = [
+        f"{START + 900 * index},{START + 900 * index + 900},{count},0,v{value}\n"
+        for value, counts in enumerate(series)
+        for index, count in enumerate(counts)
+        if count is not None
+    ]
+    text = f"start,end,in,out,{name}\n" + "".join(lines)
+    return read_labels(text, {"ignored": [name]}, is_cumulative=False, **PASSAGES).labels
+
+
+@pytest.mark.parametrize(
+    "series",
+    [
+        ([3, 4], [None, 6]),
+        ([1, 2, None, 3, 1], [None, 2, None, 3, 2, 1]),
+        ([1, 2, 3], [1, 2, 3]),
+        ([1, 2], [1, 2, 3]),
+        # Each line has another value, such as the time of its arrival.
+        [*([*index * [None], 1] for index in range(8)), [None, None, 2]],
+    ],
+)
+def test_an_ignored_column_does_not_hide_a_repeated_interval(series):
+    with pytest.raises(ValueError, match="an earlier line has the same interval"):
+        read_series("export", *series)
+    assert read_series("Door no.", *series)[-1] == sum(filter(None, itertools.chain(*series)))
+
+
+@pytest.mark.parametrize(
+    "series",
+    [
+        ([1, 2, None, 1], [None, 1, 1, 2, 1]),
+        ([1, 1, 1], [2, None, 1], [None, None, None, 3]),
+        ([1, 2, 0], [0, 2, 1]),
+        ([0, 0, 0], [0, 0, 0]),
+    ],
+)
+def test_doors_add_up_whatever_the_name_of_their_column(series):
+    assert read_series("Eingang", *series)[-1] == sum(filter(None, itertools.chain(*series)))
+
+
 @pytest.mark.xfail(
     strict=True, raises=BrokenPromiseError, reason="ignored_column_hides_repeated_interval"
 )
-def test_an_ignored_column_does_not_hide_a_repeated_interval():
-    """The column `export` has the form of one that names two doors."""
-    text = f"time,in,out,export\n{START},3,0,A\n{START + 900},4,0,A\n{START + 900},6,1,B\n"
+def test_two_exports_of_a_report_with_future_intervals_do_not_add_up():
+    """They have the form of two doors, of which one has been closed."""
     try:
-        labels = read_labels(text, {"ignored": ["export"]}, time_marks="end", **PASSAGES).labels
+        labels = read_series("export", [1, 2, 0, 0], [1, 2, 3, 1])
     except ValueError:
         return
     with check_promise():
-        assert labels == [3, 8]
+        assert labels == [1, 3, 6, 7]
+
+
+def test_another_ignored_column_does_not_hide_the_repeated_interval_of_a_door():
+    lines = [f"{START + 900 * (i // 2)},{i % 3},0,{'AB'[i % 2]},{90 - i}\n" for i in range(12)]
+    text, columns = "time,in,out,door,battery\n" + "".join(lines), {"ignored": ["door", "battery"]}
+    assert read_labels(text, columns, time_marks="end", **PASSAGES).labels[-1] == 12
+    with pytest.raises(ValueError, match="line 14: an earlier line has the same interval"):
+        read_labels(text + f"{START},1,0,A,5\n", columns, time_marks="end", **PASSAGES)
