@@ -84,7 +84,8 @@ def compute_prototypes(
 
 def find_stalled_rows(store: SampleStore, runs: Rows) -> Booleans:
     """Mark the unlabelled rows of `[run, row, feature]` whose mean would show one measurement."""
-    site_features, is_setting = _find_settings(store, features := np.concatenate(runs))
+    features = cast(Rows, np.concatenate(runs))
+    site_features, is_setting = _find_settings(store, features)
     # The samples show the site's spread even if every unlabelled row is held.
     features = site_features if len(site_features) >= BLOCK_SIZE**2 else features
     detector = HoldDetector(split_blocks(features * ~is_setting))
