@@ -1,7 +1,7 @@
 """The asynchronous client, which exchanges uploads and blends for one site."""
 
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from os import PathLike
 from pathlib import Path
 from typing import Self
@@ -12,7 +12,6 @@ from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.joins import JoinRequest
 from protoblend.protocol.messages import CurrentRound, Receipt
 from protoblend.protocol.spaces import SpaceDefinition
-from protoblend.protocol.uploads import Upload
 from protoblend.site.client.connections import ConnectionOpener
 from protoblend.site.client.failover import Dispatcher
 from protoblend.site.client.outcomes import Acknowledged, Discarded, RoundResult
@@ -30,14 +29,12 @@ from protoblend.site.client.timing import LatencyEstimate
 from protoblend.site.client.tls import CertificateAuthority
 from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer, Transport
-from protoblend.site.client.uploading import Uploader
+from protoblend.site.client.uploading import Uploader, UploadSource
 from protoblend.site.errors import (
     BlendExpiredError,
     ClusterUnavailableError,
     raise_problems_as_value_errors,
 )
-
-UploadSource = Upload | Callable[[], Upload | Awaitable[Upload]]
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 # Twice the time within which a cluster with a quorum delivers every blend.
@@ -136,9 +133,7 @@ class AsyncSiteClient:
         self._newest_upload = upload
         try:
             async with self._dispatcher.limit_duration("receipt", timeout_seconds):
-                return await self._uploader.send_upload(
-                    upload if callable(upload) else lambda: upload
-                )
+                return await self._uploader.send_upload(upload)
         except ClusterUnavailableError:
             if self._newest_upload is upload and not callable(upload):
                 await self._uploader.queue_upload(upload)

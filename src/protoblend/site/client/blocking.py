@@ -15,12 +15,12 @@ from protoblend.protocol.uploads import Upload
 from protoblend.site.client.asynchronous import (
     DEFAULT_TIMEOUT_SECONDS,
     AsyncSiteClient,
-    UploadSource,
 )
 from protoblend.site.client.outcomes import RoundResult
 from protoblend.site.client.tls import CertificateAuthority
 from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer
+from protoblend.site.client.uploading import UploadSource
 from protoblend.site.errors import validate_process
 
 _Parameters = ParamSpec("_Parameters")

@@ -21,6 +21,8 @@ from protoblend.site.client.schedule import RoundSchedule
 from protoblend.site.client.state import Outbox, SiteState
 from protoblend.site.errors import AuthenticationError, RequestRefusedError
 
+UploadSource = Upload | Callable[[], Upload | Awaitable[Upload]]
+
 
 class Uploader:
     def __init__(
@@ -36,15 +38,20 @@ class Uploader:
         self._dispatcher = dispatcher
         self._schedule = schedule
         self._state = state
-        self._lock = asyncio.Lock()
+        self._lock, self._queue_lock = asyncio.Lock(), asyncio.Lock()
         self._sends_deltas = sends_deltas
         self._delta_base: tuple[Receipt, Upload] | None = None
 
-    async def send_upload(self, build_upload: Callable[[], Upload | Awaitable[Upload]]) -> Receipt:
+    async def send_upload(self, upload: UploadSource) -> Receipt:
         """Return once an upload is the site's highest sequence in the round that accepted it."""
-        replaced = self._state.outbox.queued
+        # Calls must reach the second lock in their order, however long a save takes.
+        async with self._queue_lock:
+            if not callable(upload):
+                # The process may end before a node names the open round.
+                await self.queue_upload(upload)
+            replaced = self._state.outbox.queued
         async with self._lock:
-            return await self._send_upload(build_upload, replaced)
+            return await self._send_upload(upload if callable(upload) else lambda: upload, replaced)
 
     async def queue_upload(self, upload: Upload | None) -> None:
         """Keep `upload` for `flush_outbox`, unless it is the pending one."""
@@ -53,6 +60,9 @@ class Uploader:
             await self._state.save_outbox(msgspec.structs.replace(outbox, queued=queued))
 
     async def flush_outbox(self) -> Acknowledged | Discarded | None:
+        async with self._queue_lock:
+            # An earlier `send_upload` has now saved its upload, and sends it first.
+            pass
         async with self._lock:
             if (queued := self._state.outbox.queued) is not None:
                 return Acknowledged(await self._send_upload(lambda: queued, queued))

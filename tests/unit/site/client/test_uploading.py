@@ -16,6 +16,7 @@ from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER
 from protoblend.protocol.uploads import compute_upload_digest
 from protoblend.site.client import timing
+from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
     SITE_ID,
     TOKEN,
@@ -246,6 +247,22 @@ async def test_an_offline_upload_stays_in_the_outbox(cluster, create_client, upl
     assert isinstance(await restarted.flush_outbox(), Acknowledged) != is_replaced
     assert await restarted.flush_outbox() is None
     assert list(cluster.uploads.values()) == [uploads[is_replaced]]
+
+
+async def test_an_offline_upload_survives_the_end_of_its_process(cluster, create_client, uploads):
+    client = create_client()
+    cluster.set_fault(never_answer)
+    with pytest.raises(ClusterUnavailableError):
+        await client.send_upload(uploads[0], timeout_seconds=0.2)
+    request_count = cluster.count_requests("GET")
+    await client.close()
+    task = asyncio.create_task((client := create_client()).send_upload(uploads[1]))
+    await wait_until(lambda: cluster.count_requests("GET") > request_count + 1)
+    task.cancel()
+    await client.close()
+    cluster.set_fault(None)
+    assert isinstance(await create_client().flush_outbox(), Acknowledged)
+    assert list(cluster.uploads.values()) == [uploads[1]]
 
 
 async def test_flush_does_not_send_a_queued_upload_after_a_newer_one(
