@@ -127,6 +127,31 @@ The releases on the same cases: errors for 32 integers and for a common factor. 
 We kept this mask. It is worse than that of 0.4.0 after many lost secrets and replays in runs, where it still leaves half a deviation. Each release has a case that shows a row or a block outright.
 Not repeated for this step: 680 replays of independent features, the observer who fits mixtures, and the one who tries every choice of weights.
 
+## Third step, rejected
+
+Each of two expected failures has a setting that passes its test. Both settings cost every site for a rare history, so the mask is unchanged.
+
+**Smoother noise, for rows that return changed by 3%.** The errors are those of 64 floats and of a common factor after 100 resets, over 4 seeds. The bias is that of 600 samples, over 12 seeds.
+
+| `_MIN_FREQUENCY` | Errors | Bias: 8 independent features | 32 with a common factor | Two clusters in 2 features |
+|---|---|---|---|---|
+| **8** | 0.29, 0.32 | 0.03 | 0.04 | 0.08 |
+| 4 | 0.28, 0.52 | Not measured | Not measured | Not measured |
+| 2 | 0.42, 0.45 | 0.03 | 0.10 | 0.11 |
+| 1 | 0.66, 0.79 | 0.03 | 0.14 | 0.14 |
+
+Noise that survives a change of a row is shared by its neighbours, and so does not average out. With 2, four tests of the prototypes' precision failed.
+
+**Noise in the plane of every block, for 16 combinations of 2 features.** The exact mean identifies 35%. The observer has 40 secrets, and the variance is that of 3 independent samples.
+
+| Noise in the plane | Identified | Mask's variance |
+|---|---|---|
+| **Only near a line** | 50% | 0.76 |
+| Always | 35% | 1.04 |
+| Always, doubled | 33% | 1.41 |
+
+A site cannot choose that noise by its columns, because any three rows lie in a plane.
+
 ## What no mask can do
 
 **Survive a lost secret, and resist guessing.** A site without state or secret has only its rows, what the cluster knows, and new random numbers. The part of a mask that
