@@ -39,6 +39,7 @@ from protoblend.reporting.absent_sites import AbsentSites
 from protoblend.reporting.cache_file import CacheFile
 from protoblend.reporting.dashboard.activity import SavedActivity
 from protoblend.runtime.memory import create_memory_file
+from protoblend.site.agent.future_lines import FileTimes
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.label_table import LabelOptions
 from protoblend.site.client.state import Outbox
@@ -214,7 +215,10 @@ def check_label_file(content):
         )
         has_passages = content.startswith(b"in")
         labels = read_label_file(
-            stream, ColumnOptions(time_zone=UTC), options if has_passages else None
+            stream,
+            ColumnOptions(time_zone=UTC),
+            options if has_passages else None,
+            file_times=FileTimes(1_800_000_450, 1_800_000_450),
         )
     except ValueError:
         return False

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from protoblend.csv_input.times import format_time
-from protoblend.site.labels import LabelPeriods, convert_periods
+from protoblend.site.labels import NO_LABEL, LabelPeriods, convert_periods
 
 # A passage that is later than a clock by more than this shows that the clock is wrong.
 _MAX_CLOCK_SKEW_SECONDS = 900
@@ -48,6 +48,7 @@ def remove_placeholders(labels: LabelPeriods, import_time: float) -> LabelPeriod
     has_placeholders = (
         0 < index <= len(starts) - _MIN_PLACEHOLDER_COUNT
         and len(set(labels.labels[index:])) == 1
+        and labels.labels[index] != NO_LABEL
         and np.array_equal(starts[index:], ends[index - 1 : -1])
     )
     if not has_placeholders:
@@ -55,7 +56,10 @@ def remove_placeholders(labels: LabelPeriods, import_time: float) -> LabelPeriod
     # The present interval may be a placeholder too.
     is_placeholder = index > 1 and labels.labels[index - 1] == labels.labels[index]
     end_time = starts[index - 1] if is_placeholder and import_time < starts[index] else import_time
-    return _truncate_periods(labels, float(end_time), import_time)
+    result = _truncate_periods(labels, float(end_time), import_time)
+    # The lines still take back what an earlier version of a timetable has stated for their time.
+    periods = [*result.periods, (float(end_time), labels.periods[-1][1])]
+    return msgspec.structs.replace(result, periods=periods, labels=[*result.labels, NO_LABEL])
 
 
 def _truncate_periods(labels: LabelPeriods, end_time: float, export_time: float) -> LabelPeriods:

@@ -5,6 +5,7 @@ import os
 import time
 from datetime import UTC
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -13,6 +14,8 @@ from protoblend.csv_input.columns import ColumnOptions
 from protoblend.site.agent.future_lines import FileTimes
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.label_table import LabelOptions
+from protoblend.site.labels import NO_LABEL
+from protoblend.site.state.label_table import LabelTable
 from protoblend.site.state.store import SiteStore
 from tests.support.cluster import run_cli
 
@@ -31,7 +34,8 @@ def read_labels(text, options, *steps):
     file_times = FileTimes(*(START + STEP_SECONDS * step for step in steps))
     columns = ColumnOptions(time_zone=UTC)
     labels = read_label_file(io.StringIO(text), columns, options, file_times=file_times)
-    return labels.labels, (labels.periods[-1][1] - START) / STEP_SECONDS
+    count = len(labels.labels) - (labels.labels[-1] == NO_LABEL)
+    return labels.labels[:count], (labels.periods[count - 1][1] - START) / STEP_SECONDS
 
 
 @pytest.mark.parametrize(
@@ -81,6 +85,17 @@ def test_report_without_an_ended_interval_is_refused():
 def test_future_periods_with_one_count_are_placeholders(counts, import_step, expected_end):
     text = format_report("label", counts)
     assert read_labels(text, LabelOptions(), 0.5, import_step)[1] == expected_end
+
+
+@pytest.mark.parametrize("new_count", [0, ""])
+def test_placeholders_take_back_the_future_counts_of_a_timetable(new_count):
+    table, file_times = LabelTable(), FileTimes(*2 * [START + STEP_SECONDS])
+    for counts in [3, 8, 8, 5], [3, *3 * [new_count]]:
+        stream = io.StringIO(format_report("label", counts))
+        labels = read_label_file(stream, ColumnOptions(), file_times=file_times)
+        table = table.add_import(msgspec.structs.replace(labels, source="timetable"))
+    times = START + STEP_SECONDS * np.arange(4.0)
+    assert table.find_labels(times)["label"].tolist() == [3, *3 * [NO_LABEL]]
 
 
 def test_command_labels_no_row_after_the_modification_of_a_report(tmp_path):
