@@ -39,8 +39,12 @@ On two busy cores, three members wrote and deleted two files in about 100 s. Wit
 about 130 s, and the history kept all four promises (one run each). A fleet whose log grows by over 64 MB a day is never padded. A small one
 now holds three files instead of two, and a large one three instead of six. One of them is allocated in advance.
 
+In an upgrade from 0.4.0 under load, with 20 sites in rounds of 4 s, the first upgraded node padded the log while the second restarted. Every member
+started one file, all four promises held, and the slowest receipt took 0.1 s (one run).
+
 ## Limits
 
+- An old file stays while a disk is [nearly full](bugs/bug-wal-padding-fills-nearly-full-disk.md).
 - With a retention below two hours, an entry stays for about two hours.
 - etcd's database keeps the last four entries of each writer, also of a removed node.
 - A restart in the minutes between the damage and the deletion still needs a rejoin, or `recover` for a majority.
