@@ -131,6 +131,8 @@ class AsyncSiteClient:
         for the current prototypes. An upload that the open round already holds is not sent again.
         """
         self._newest_upload = upload
+        # Outside the timeout, whose error tells the caller that the outbox has the upload.
+        await self._uploader.save_upload(upload)
         try:
             async with self._dispatcher.limit_duration("receipt", timeout_seconds):
                 return await self._uploader.send_upload(upload)

@@ -42,14 +42,28 @@ class Uploader:
         self._sends_deltas = sends_deltas
         self._delta_base: tuple[Receipt, Upload] | None = None
 
-    async def send_upload(self, upload: UploadSource) -> Receipt:
-        """Return once an upload is the site's highest sequence in the round that accepted it."""
+    async def save_upload(self, upload: UploadSource) -> None:
+        """Queue a value, since the process may end before a node names the open round."""
+        if not callable(upload):
+            if not isinstance(upload, Upload):
+                name = type(upload).__name__
+                raise TypeError(f"upload must come from create_upload, but its type is {name}")
+            # This raises for a field of another type, which would make the state file unreadable.
+            compute_upload_digest(upload)
         # Calls must reach the second lock in their order, however long a save takes.
         async with self._queue_lock:
-            if not callable(upload):
-                # The process may end before a node names the open round.
+            outbox = self._state.outbox
+            is_idle = not (self._lock.locked() or outbox.pending or outbox.queued)
+            # With a known round, an idle client's next step saves the upload under its key.
+            if not (callable(upload) or (is_idle and self._schedule.is_round_open)):
                 await self.queue_upload(upload)
-            replaced = self._state.outbox.queued
+
+    async def send_upload(self, upload: UploadSource) -> Receipt:
+        """Return once an upload is the site's highest sequence in the round that accepted it.
+
+        Call this directly after `save_upload`.
+        """
+        replaced = self._state.outbox.queued
         async with self._lock:
             return await self._send_upload(upload if callable(upload) else lambda: upload, replaced)
 

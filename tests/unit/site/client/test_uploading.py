@@ -1,6 +1,7 @@
 import asyncio
 import time
 
+import msgspec
 import pytest
 from aiohttp import web
 
@@ -16,6 +17,7 @@ from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER
 from protoblend.protocol.uploads import compute_upload_digest
 from protoblend.site.client import timing
+from protoblend.site.client.state_file import StateFile
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
     SITE_ID,
@@ -263,6 +265,47 @@ async def test_an_offline_upload_survives_the_end_of_its_process(cluster, create
     cluster.set_fault(None)
     assert isinstance(await create_client().flush_outbox(), Acknowledged)
     assert list(cluster.uploads.values()) == [uploads[1]]
+
+
+async def test_a_timeout_is_raised_only_once_the_upload_is_saved(
+    cluster, create_client, uploads, monkeypatch
+):
+    saved_uploads = []
+
+    def write_slowly(_, outbox):
+        time.sleep(0.3)
+        saved_uploads.append(outbox.queued)
+
+    client = create_client()
+    monkeypatch.setattr(StateFile, "write_outbox", write_slowly)
+    cluster.set_fault(never_answer)
+    with pytest.raises(ClusterUnavailableError):
+        await client.send_upload(uploads[0], timeout_seconds=0.01)
+    assert saved_uploads == [uploads[0]]
+
+
+async def test_an_upload_to_a_known_round_is_saved_once_before_its_receipt(
+    client, uploads, monkeypatch
+):
+    outboxes = []
+    monkeypatch.setattr(StateFile, "write_outbox", lambda _, outbox: outboxes.append(outbox))
+    await client.send_upload(uploads[0])
+    assert [(item.queued, item.pending) for item in outboxes] == [(None, uploads[0]), (None, None)]
+
+
+async def test_a_value_of_another_type_leaves_the_outbox_unchanged(cluster, create_client, uploads):
+    client = create_client()
+    cluster.set_fault(never_answer)
+    with pytest.raises(ClusterUnavailableError):
+        await client.send_upload(uploads[0], timeout_seconds=0.2)
+    cluster.set_fault(None)
+    for value in (None, {"space": "space"}, [[1.0]]):
+        with pytest.raises(TypeError, match="upload must come from create_upload"):
+            await client.send_upload(value)
+    with pytest.raises(AttributeError):
+        await client.send_upload(msgspec.structs.replace(uploads[1], tags={"floor": 1}))
+    assert isinstance(await create_client().flush_outbox(), Acknowledged)
+    assert list(cluster.uploads.values()) == [uploads[0]]
 
 
 async def test_flush_does_not_send_a_queued_upload_after_a_newer_one(
