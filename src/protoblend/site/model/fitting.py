@@ -16,7 +16,7 @@ from protoblend.site.model.adaptation.refinement import Adaptation, adapt_to_row
 from protoblend.site.model.counting.classifier import CountClassifier
 from protoblend.site.model.counting.curve_fit import CurveFit
 from protoblend.site.model.counting.support import estimate_support
-from protoblend.site.model.counting.trust import estimate_trust
+from protoblend.site.model.counting.trust import SampledCounts, estimate_trust
 from protoblend.site.model.fit.curve import Discriminant
 from protoblend.site.model.fit.features import find_glitches
 from protoblend.site.model.fit.labelled import ScaledSite, SiteData
@@ -57,21 +57,19 @@ def fit_classifier(
     # Samples of fewer than two counts give a flat curve, so the site has no count of its own.
     blend_fit = site.measure_blend_fit(blend) if blend and len(np.unique(data.labels)) > 1 else None
     del site
-    counts = local_counts = main.estimate_counts(data.unlabelled)
     peer_support, trust = np.zeros(CLASS_COUNT), None
     if blend is None or blend_fit is None:
-        local = None
+        local, local_counts = None, main.estimate_counts(data.unlabelled)
     else:
         if local is None:
             unadapted_local = unadapted.local if unadapted else None
             [local], _ = _fit_curves(
                 data._replace(history=None), unadapted_local, checks_gain=False
             )
-        local_counts = local.estimate_counts(data.unlabelled)
+        own, shared = (SampledCounts.from_curve(fit, data.unlabelled) for fit in (local, main))
+        local_counts = own.adapted
         peer_support = np.interp(np.arange(CLASS_COUNT), blend.labels, blend.counts, right=0)
-        trust = estimate_trust(
-            data, blend_fit, peer_support, local, local_counts, counts, autocorrelation
-        )
+        trust = estimate_trust(data, blend_fit, peer_support, own, shared, autocorrelation)
     support = estimate_support(
         data, main, local or main, local_counts, peer_support, autocorrelation
     )

@@ -85,7 +85,7 @@ class Parameters(NamedTuple):
     # The constant term of the log odds of a move's weight, up to the highest label.
     inner_log_odds: float = 0.41
     # The constant factor of the margin by which a move above that label is shortened, in counts.
-    fuller_margin: float = 85.0
+    fuller_margin: float = 6.0
     # A count that the site has not labelled gets the full weight as the row's misfit without the
     # blend grows from the first to the second of these multiples of that with it. A curve from few
     # labels fits badly by chance, so both rise by the third at a label deficit of 1.

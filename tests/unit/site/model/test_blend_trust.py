@@ -1,16 +1,16 @@
 """A blend moves a site's own count only as far as the evidence for each class goes."""
 
 import copy
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from protoblend import SiteModel, create_encoder
 from protoblend.aggregation import PreparedRound
+from protoblend.evaluation.metrics import HARM_THRESHOLD
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.site.model.counting.curve_fit import CurveCounts
-from protoblend.site.model.counting.trust import estimate_trust
+from protoblend.site.model.counting.trust import SampledCounts, estimate_trust
 from protoblend.site.model.fit.labelled import BlendFit, SiteData
 from protoblend.site.model.fit.sample_statistics import SampleSet
 from protoblend.site.model.parameters import Parameters
@@ -37,9 +37,8 @@ def move_median(local, shared, *, rows=(3.0, 3.0), blend_fit=POOR_FIT, misfit_ra
     labels = ALL_CLASSES[:6].repeat(5)
     samples = SampleSet(np.zeros((30, 1)), np.arange(30), labels)
     data = SiteData(samples, np.zeros((512, 1)), np.zeros((0, 1)), None, 20, Parameters())
-    counts = [create_counts(median, row_count=512) for median in rows]
-    curve = SimpleNamespace(unadapted=None, estimate_counts=lambda _: counts[0])
-    trust = estimate_trust(data, blend_fit, np.full(21, 100.0), curve, *counts, 0.0)
+    counts = [SampledCounts(*2 * [create_counts(median, row_count=512)]) for median in rows]
+    trust = estimate_trust(data, blend_fit, np.full(21, 100.0), *counts, 0.0)
     return trust.move_medians(create_counts(local, misfit_ratio), create_counts(shared)).item()
 
 
@@ -202,3 +201,16 @@ def test_blend_that_fits_the_samples_gains_nearly_as_much_as_its_curve_alone():
         maes.append([compute_mae(item, counts) for item in estimates])
     alone_mae, shared_mae, curve_mae = np.mean(maes, axis=0)
     assert alone_mae - shared_mae > 0.8 * (alone_mae - curve_mae) > 0
+
+
+def test_blend_that_predicts_the_samples_is_no_evidence_of_a_fuller_room():
+    """The rooms drift, and stay within their labels. Each blend has its room's exact curve."""
+    excesses, labels = [], np.arange(7).repeat(2)
+    for room in (Room("motion", index) for index in range(12)):
+        counts = room.rng.integers(0, 7, 30).repeat(12)
+        means = np.array([room.draw_rows([count] * 200, 0.0).mean(axis=0) for count in range(11)])
+        model, rows = train_model(room.draw_rows(labels, 0.0), labels), room.draw_rows(counts)
+        model.add_unlabelled_rows(rows)
+        model.apply_blend(create_blend(room.encoder, means, range(11)))
+        excesses.append(np.maximum(model.predict(rows) - labels.max(), 0).mean())
+    assert np.mean(excesses) < HARM_THRESHOLD
