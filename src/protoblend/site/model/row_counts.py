@@ -28,10 +28,11 @@ _MIN_DISTINCT_SHARE, _MIN_LEVEL_COUNT = 0.95, 500
 _MAX_COMPARED_SAMPLE_COUNT = 128
 
 
-def are_repeats_faults(state: ModelState, new_rows: NDArray[np.float32]) -> bool:
-    """Return whether the sensor has enough features or digits never to repeat a row by chance.
+def are_repeats_faults(state: ModelState, new_rows: NDArray[np.float32]) -> Booleans | bool:
+    """Return whether a healthy sensor never repeats a row, for all `new_rows` or for each.
 
-    The result does not matter, and may be false, if none of `new_rows` is a repeat.
+    It does if it has few features, and either few digits or a labelled limit, such as 0 for an
+    empty room. The result does not matter, and may be false, if none of `new_rows` is a repeat.
     """
     samples = state.window.samples["features"]
     if samples.shape[1] >= MIN_CHECKED_FEATURE_COUNT:
@@ -42,7 +43,10 @@ def are_repeats_faults(state: ModelState, new_rows: NDArray[np.float32]) -> bool
     rows = samples[select_spaced_indices(len(samples), _MAX_COMPARED_SAMPLE_COUNT)].astype(float)
     if len(set(map(tuple, rows.tolist()))) < _MIN_DISTINCT_SHARE * len(rows):
         return False
-    return bool((np.ptp(rows, axis=0) > _MIN_LEVEL_COUNT * compute_resolutions(rows)).any())
+    if not (np.ptp(rows, axis=0) > _MIN_LEVEL_COUNT * compute_resolutions(rows)).any():
+        return False
+    is_at_limit = (new_rows == samples.min(axis=0)) | (new_rows == samples.max(axis=0))
+    return np.asarray(~is_at_limit.all(axis=1))
 
 
 def check_rows(

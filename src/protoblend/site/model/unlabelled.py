@@ -86,15 +86,15 @@ class UnlabelledRows(NamedTuple):
         return self.check_rows(features, adds_rows=True, checks_repeats=is_wide)[0]
 
     def check_rows(
-        self, features: NDArray[np.float32], adds_rows: bool, *, checks_repeats: bool
+        self, features: NDArray[np.float32], adds_rows: bool, *, checks_repeats: Booleans | bool
     ) -> "tuple[UnlabelledRows, Booleans, Booleans]":
         """Return the next state, and which `features` are stuck and which are flat.
 
-        No flat row is accepted, and with `checks_repeats` no repeated one.
+        No flat row is accepted, and no repeated one for which `checks_repeats` is true.
         """
         repeat_counts, is_flat = np.zeros(len(features), np.int64), find_flat_rows(features)
-        if checks_repeats:
-            repeat_counts = self._count_repeats(features)
+        if np.any(checks_repeats):
+            repeat_counts = self._count_repeats(features) * checks_repeats
         state = self
         if adds_rows and len(features):
             state = self._replace(last_row=features[-1].copy(), repeat_count=int(repeat_counts[-1]))

@@ -111,6 +111,23 @@ def test_narrow_sensor_is_stuck_if_its_samples_never_repeat(feature_count):
     assert set(estimates.status[3:]) == {"stuck"}
 
 
+@pytest.mark.parametrize("sample_count", [60, 3000])
+@pytest.mark.parametrize("feature_count", [1, 2, 3])
+def test_narrow_sensor_may_rest_at_the_limit_of_its_samples(feature_count, sample_count):
+    """The samples have no times, so all those of the empty room are one."""
+    rng, labels = np.random.default_rng(0), (np.arange(sample_count) // 5 + 1) % 5
+
+    def draw_rows(counts):
+        return (counts[:, None] * rng.lognormal(0, 0.1, (len(counts), feature_count))).round(6)
+
+    model, counts = train_model(draw_rows(labels), labels), np.repeat([2, 0, 4, 0], 100)
+    estimates = model.count_rows(draw_rows(counts))
+    assert not estimates.counts[counts == 0].any()
+    assert set(estimates.status[counts == 0]) == {"ok"}
+    frozen_rows = draw_rows(np.array([2])).repeat(100, axis=0)
+    assert set(model.count_rows(frozen_rows).status[3:]) == {"stuck"}
+
+
 def test_coarse_sensor_may_repeat_rows_as_its_samples_do():
     def quantize_rows(rows):
         return np.rint(rows / 2)

@@ -142,9 +142,14 @@ class SignalCheck(NamedTuple):
         )
         changes, residuals = np.abs(values[1:] - values[:-1]), values[1:]
         is_repeat = changes <= _REPEAT_TOLERANCE * (counts > 0)[:, None]
+        is_resting = np.zeros(len(rows), bool)
         if is_repeat.any():
-            is_repeat &= (values[1:] != self.value_range[:, None]).all(axis=0)
+            is_at_limit = (values[1:] == self.value_range[:, None]).any(axis=0)
+            is_repeat &= ~is_at_limit
+            # An empty room can hold every feature at its limit, such as a motion score of 0.
+            is_resting = is_at_limit.all(axis=1) & (counts == 0) & ~changes.any(axis=1)
         is_repeating, repeat_state = self._find_repeats(rows, is_repeat, counts, history)
+        is_repeating &= ~is_resting
 
         residuals -= self.means.take(counts, axis=0, mode="clip")
         if not counts.all():
@@ -240,7 +245,7 @@ def fit_signal_check(
         min(max_empty_misfit, _MAX_VALID_MISFIT),
         max_quiet_change,
         _compute_empty_residual_range(samples, scaler, means[0]),
-        np.array([values.min(axis=0), values.max(axis=0)]),
+        _compute_value_range(samples, scaler),
         variances / (variances.sum() + 1e-30),
         np.array(feature_limits),
         np.array(loop_limits),
@@ -256,6 +261,12 @@ def _compute_changes(samples: SampleSet, scaler: FeatureScaler) -> Floats:
     indices = indices[select_spaced_indices(len(indices), _MAX_PAIR_COUNT)]
     first, second = (scaler.scale_means(samples.select(indices + i).get_rows()) for i in (0, 1))
     return np.abs(second - first)
+
+
+def _compute_value_range(samples: SampleSet, scaler: FeatureScaler) -> Floats:
+    """Use all samples, because equal rows without times are only one of them."""
+    rows = samples.get_rows()
+    return scaler.scale_means(np.array([rows.min(axis=0), rows.max(axis=0)]))
 
 
 def _compute_empty_residual_range(
