@@ -300,6 +300,59 @@ and fitted again. Tests also spoke against the third and fourth attempts above.
 
 The worst harm fell, but the five mean errors that the third rule raised are still 0.04 to 0.16 above those of 0.4.0, and one line still misses the 8%. The mean loss of links that stay at a highest label of 1 or 2 is 0.05 to 0.09 on four
 seeds, against 0.04 to 0.06 with the third rule. The table of generated fleets was not measured again.
+
+## The fifth rule
+
+The fourth rule [overcounted drifting rooms](bugs/bug-fitting-blend-counts-as-fuller-room.md) whose blend predicted their samples. I split each move at the highest label, and scored the two parts alone. For drifting
+`motion` sites, the part above the labels harmed 25% and the part within them 12%. The second rule did better because it never asked the samples about that part.
+
+The fifth rule keeps the weight within the labels, and replaces the margin. The margin loses the Bayes factor, the share of labelled counts, and the rows at the highest label as evidence of their own. It gains one signal:
+how far the adaptation has shifted the blend's counts. And it compares the two curves' misfits before the adaptation, which moves both onto the rows.
+
+**Data.** I cached both curves' rows and about 60 signals for 23,000 sites, so that a fit took seconds. They cover whole recorded days with four kinds of peers, the arrangements of the earlier bugs, aggregated fleets,
+constructed blends with and without unlabelled rows, and bent curves. Constants were fitted by L-BFGS on the small room and on one set of seeds of `motion`, `latent` and the bent curves. The objective was the relative gain,
+with losses counted twice, and with a penalty on harm that was raised for each group above its limit. Terms were chosen with the medium room and a second set of seeds. The table has further seeds and `multipath`.
+It is no clean test: the recorded rooms and days are the same, and I saw most of its sites once, for the rejected third design below.
+
+Cells are the harmed share in percent, and the mean gain. All rules use today's curves. `drift` stays within its labels, `top` at its highest label, and `full` is far fuller than its labels.
+
+| Group | Sites | Second rule (0.4.0) | Fourth rule | **Fifth rule** |
+|---|---|---|---|---|
+| `motion`, `drift`, exact blend | 72 | 12 / 0.03 | 49 / -0.06 | 14 / 0.02 |
+| The same with doubled labels | 72 | 25 / 0.00 | 60 / -0.23 | 29 / -0.02 |
+| `motion`, `top` of 2 to 7 | 160 | 12 / 0.08 | 29 / -0.05 | 19 / 0.06 |
+| `motion`, low labels | 72 | 0 / 0.40 | 0 / 1.34 | 0 / 1.19 |
+| `multipath`, `drift`, exact blend | 192 | 1 / 0.02 | 18 / -0.02 | 12 / -0.01 |
+| Generated whole days, like peers | 166 | 13 / 0.11 | 8 / 0.19 | 8 / 0.10 |
+| `motion` fleets | 1,015 | 4 / 0.18 | 5 / 0.21 | 6 / 0.21 |
+| `multipath` fleets | 1,759 | 3 / 0.03 | 5 / 0.05 | 4 / 0.06 |
+| Recorded, same room, 3 labels | 192 | 11 / 0.11 | 6 / 0.09 | 7 / 0.09 |
+| Recorded, other room, 3 labels | 192 | 19 / 0.06 | 7 / 0.07 | 6 / 0.07 |
+| Recorded, doubled labels, 3 labels | 72 | 21 / 0.09 | 15 / -0.02 | 7 / 0.06 |
+| The same, from 10 labels on | 144 | 8 / -0.02 | 6 / -0.07 | 3 / 0.00 |
+| Recorded, same room, `low` | 72 | 0 / 0.25 | 3 / 0.20 | 3 / 0.27 |
+| Recorded, other room, `low` | 72 | 6 / 0.19 | 4 / 0.03 | 3 / 0.10 |
+| Recorded, `top` of 1 or 2 | 143 | 39 / -0.18 | 14 / -0.06 | 13 / -0.05 |
+| Recorded, `full` | 72 | 0 / 1.70 | 0 / 1.22 | 0 / 1.11 |
+| All sites | | 6.5 / 0.227 | 7.1 / 0.264 | 5.8 / 0.264 |
+| Of those, with a loss of over 0.5 | | 0.5% | 1.2% | 0.7% |
+
+The cost is a tenth of the gain of a far fuller room, and half of that of generated whole days with few random labels. On the rooms of the expected failure, 0.4.0 is still better: with 3, 14 and 35 labels, the second rule harms 23% of 90
+sites, the fourth 47% and the fifth 30%. Nearly all of the rest is within the labels.
+
+What failed:
+
+- **Another prior for the alignment.** I guessed that the blend's longer curve draws the highest rows upward, because the prior favours a full room. A prior that is flat above the highest label changed almost nothing.
+- **A curve with the blend that ends at the highest label.** It harmed 8% of 24 drifting `motion` sites within their labels, against 29%. But it cannot fill higher counts, so it would be a third curve in every fit. It also
+  lost over half of the gain on 24 recorded days with 3 labels, and a quarter on 36 sites of a `motion` fleet.
+- **A refitted weight within the labels, and a margin that falls with the rows at the highest label alone.** That raised the gain of the same room with 3 labels from 0.07 to 0.12. But it harmed 22% with the other room,
+  against 10%, and followed any blend for a room that stays at a highest label of 5. Existing tests showed the second fault, and my data lacked that case, so I added it. With a lower limit on the harm,
+  no refit of the weight was clearly better than the fourth rule's.
+- **One margin for the whole move,** with nine terms. It matched the objective of two parts, but harmed 15% of `motion` with `correlated`, against 6%, and follows every large disagreement.
+
+I could not reproduce the 28% of [`multipath` sites whose peers halve their labels](bugs/bug-high-peer-labels-raise-counts.md), whose script was not kept. In eleven constructed groups, the second rule harms 0% to 10% of them, the
+fourth 0% to 10% and the fifth 0% to 7%. Whole generated days with aggregated blends gave 7%, 8% and 8%.
+
 ## Still open
 
 - `benchmarks.accuracy.regression` failed on `latent` with the second rule. Most of that gap exists without a blend: 0.512 against 0.490 for `standard`. Of eight constants, only the session effects

@@ -32,3 +32,5 @@ labels are harmed in 3%, 34% and 28%.
 `test_rows_at_the_highest_label_do_not_show_a_fuller_room_whatever_the_blend_counts` in `tests/unit/site/model/test_blend_trust.py`.
 
 The open case has the expected failure `fitting_blend_harms_drifted_site`.
+
+**Later.** [The fifth rule](../blend-trust.md#the-fifth-rule) removes most of the harm after drift.
