@@ -79,6 +79,23 @@ def test_selectors_combine_and_use_the_uploaded_tags_of_sites_without_any(api):
     assert [key for key in site_ids if "capacity" in get_settings(api, key)] == half
 
 
+@pytest.mark.parametrize("changed_count", [2, 4])
+def test_a_repeated_command_that_changes_its_selector_finishes_its_share(api, changed_count):
+    prefix = f"share{changed_count}-"
+    api.change_sites(site_ids := [f"{prefix}{index}" for index in range(8)])
+    assert send_change(api, site_ids, room_type="ferry") == 204
+    command = ["sites", "configure", "--prefix", prefix, "--room-type", "ferry", "--percent", "50"]
+    command += ["--tag", "room_type=ship", "--tag", "e=v"]
+    share = run_cli_json(*command, "--dry-run")["selected"]
+    # The tag limit fails the run. Then the sites get the state after a committed batch.
+    assert send_change(api, share[:1], other_tags=[[key, "v"] for key in "abcd"]) == 204
+    assert "the limit is" in run_cli(*command, expected_status=1).stderr
+    assert send_change(api, share[:changed_count], room_type="ship") == 204
+    assert run_cli_json(*command)["configured"] == share[changed_count:]
+    assert [key for key in site_ids if get_settings(api, key)["room_type"] == "ship"] == share
+    assert len(run_cli_json(*command, "--dry-run")["selected"]) == 2
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [

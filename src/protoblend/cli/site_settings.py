@@ -80,6 +80,7 @@ def configure_sites(
     """
     import functools
 
+    from protoblend.admin.provisioning.saved_share import SavedShare
     from protoblend.admin.provisioning.site_list import collect_sites, select_share
     from protoblend.protocol.site_health import HealthFilter
     from protoblend.protocol.site_settings import SettingsChange, SiteSettings
@@ -102,6 +103,10 @@ def configure_sites(
         values = (getattr(settings, name) for name in SiteSettings.__struct_fields__)
         return SettingsChange(*values, unset=change.unset)  # type: ignore[misc]
 
+    def changes_selector(item: SettingsChange) -> bool:
+        names = (name for name in ("room_type", "hardware") if getattr(site_filter, name))
+        return any(getattr(item, name) or name in item.unset for name in names)
+
     async def configure(client: "FleetClient") -> list[str]:
         selected_ids = list(named)
         if named and (dry_run or has_filter or percent is not None):
@@ -111,12 +116,19 @@ def configure_sites(
             pages = client.iterate_health(site_filter)
             selected_ids = [site.site_id async for page in pages for site in page]
             selected_ids = list(filter(named.__contains__, selected_ids)) if named else selected_ids
-        if not (selected_ids := select_share(selected_ids, 100 if percent is None else percent)):
+        share = SavedShare(cluster, (named, site_filter, percent, change))
+        if (remaining_ids := share.select_remaining_sites(selected_ids)) is not None:
+            print_notice("Selecting the remaining sites of an interrupted run.")
+            selected_ids = remaining_ids
+        elif not (selected_ids := select_share(selected_ids, 100 if percent is None else percent)):
             raise AdminError("no site matches every selector")
         changes = {key: override_row(named[key]) if named else change for key in selected_ids}
         await warn_about_room_types(client, changes.values())
         if not dry_run:
+            if percent is not None and any(map(changes_selector, changes.values())):
+                share.save_share(selected_ids)
             await client.configure_sites(changes)
+            share.delete_file()
         return selected_ids
 
     selected_ids = call_fleet(cluster, "sites configure", configure)

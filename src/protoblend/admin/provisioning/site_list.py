@@ -100,8 +100,12 @@ def select_share(site_ids: list[str], percent: float) -> list[str]:
     """Return `percent` of the sites, rounded up. A hash ranks them, so larger shares nest."""
     if percent >= 100:
         return site_ids
-    ranked = sorted(site_ids, key=lambda site_id: hashlib.sha256(site_id.encode()).digest())
+    ranked = sorted(site_ids, key=compute_rank)
     return sorted(ranked[: math.ceil(round(len(ranked) * percent / 100, 6))])
+
+
+def compute_rank(site_id: str) -> bytes:
+    return hashlib.sha256(site_id.encode()).digest()
 
 
 def find_unknown_room_types(
