@@ -47,6 +47,9 @@ In 40 new trials each, the reference set survived 1, 4, 16 and 64 late uploads i
 
 On three real nodes with 25 sites, a site without labels uploaded 0.1 to 0.35 s before each of four closes. A temporary log line showed that the other 24 blends were copied each time, and all equalled their recomputation.
 
+Later, 150 sites ran for 130 s, with several late uploads before each close and 13 kills and pauses. 55 jobs copied 2,978 blends, and all served blends equalled a computation without the cluster.
+`tests/unit/rounds/test_late_uploads.py` mixes late uploads with failovers at random steps of the early job.
+
 A discarded job used to finish its preparation on every thread, which after a late upload just before the close competed with the real one. It now stops at its next range of sites.
 Its board lives until the next job has copied or refused it, so three boards can exist for that time. Sharing one file between both jobs would save that and the copy, but a discarded job's running tiles still write to it.
 

@@ -67,6 +67,9 @@ ready blends at a time, and a poll whose blend is ready has no timeout.
 **Keeping as many as were served in the last 5 s.** That underestimates the capacity when an overload begins, so a burst of 1,044 connections lost some after 1 s. The rate is now measured only
 while connections wait.
 
+**Half of the short backlog.** 28,000 sites restarted on three nodes that shared two cores, with the backlog scaled to that capacity. In two runs each, the last blend came after 52 and 56 s, and with
+half of the length after 81 and 53 s. It halved the shed connections, but dropped attempts timed out instead, a quarter more often. The cores were full either way, so the length stays.
+
 **Cheaper handshakes.** With warm caches, the server's side takes 330 microseconds: 11 to accept, 14 to wrap the socket, and the rest in OpenSSL. Without the middlebox messages, the server's cipher preference
 or TLS 1.2, it stays within 6%. Resumption would save only the signature, and Python cannot keep ticket keys across a restart. The TLS library and the groups remain the host's choice.
 

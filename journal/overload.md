@@ -53,6 +53,16 @@ The front end keeps only the rule for its own CPU time.
 | The SDK opens no third connection after two refusals | 2,000 handshakes a second became under 300, and 707 receipts 725 |
 | Retries at 4 times the rate of commits, instead of 2 | From 725 to 856. We use 3, because 4 costs throughput in a model of a lasting overload of 1.5 times |
 
+## Later checks
+
+| Question | Result |
+|---|---|
+| Does the rate return after writes of over 3 s have kept the window minimal? | Yes. 60 uploads a second were offered to links of 0.6 Mbit/s for 20 s. Within 5 s of their recovery, the backlog had receipts, and the p99 was 0.13 s again. One run |
+| Is the capacity of such a link used? | No. It gave almost no receipts of a possible 3 a second, because one minimal window takes it over 3 s |
+| How long does an admitted upload wait? | Under 1.5 s at 2 and 5 times the capacity, in `tests/unit/ingest/test_overload.py`. With 0.4.0's single queue, the bound was 0.41 s |
+| Does the window make the spacing and pacing of batches redundant? | No: it bounds bytes, and they bound the batches' fixed cost. Without them, 1,200 uploads a second saturated nodes of one core instead of using 86%. The median was 71 and 80 ms instead of 48 and 46, and the p99 619 and 284 ms instead of 186 |
+| Does the model of `test_admission.py` hold for a dearer refusal? | Only just. At 1.5 times the capacity, its worst second has 615 receipts if a refusal costs a sixth, 586 at the measured 150 of 850 microseconds, and 500 at a quarter. The test asks for 600. Retries at twice the rate of commits give 667, 638 and 500, but lengthen a burst by a tenth |
+
 ## What failed
 
 | Trial | Result |

@@ -11,6 +11,8 @@
 | All nodes | 0.1, 0.1, 12.3 | 3 | 0 |
 | The compute processes | 8.7, 8.0, 8.4 | 20 | 0 |
 
+An independent test found the same after all nodes were paused for 120 s: eight sites then skipped up to eight rounds of 8 s. Now two of them miss the first round and one the second, in their ordinary backoff.
+
 Such a value also delays a site's watches, hedges and reconnections in the next round.
 
 **Cause.** A node reported the duration of its latest delivery on the clock. That includes a pause, a restart's loading and a compilation of the kernel.

@@ -25,6 +25,9 @@ of connections that die without a reset (`tests/unit/site/client/simulated_outag
 
 On real nodes, the same load then had no late blend, and the last took 56 s. Half of the sites took about 30 s both times, because 2,000 of them share one event loop.
 
+**Cost.** In a restart of 28,000 sites of the load driver on two cores, the last blend took 47 s, against 45 to 63 s before on that noisy machine. But nodes that share their cores estimate their blend time too low.
+Then 2% to 10% of the sites in their first round hedged their polls, which none had done before, and the last blend took 52 and 56 s.
+
 **What remains.** In a fleet whose blends take over 2.5 s, a site without a standby waits 20 to 40 s for its only node. If its handshake came 20 s after the start, and the node is paused just then, the blend is late.
 A shorter wait would make the whole fleet connect twice while the nodes still load.
 
