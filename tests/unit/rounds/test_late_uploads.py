@@ -3,6 +3,7 @@
 import asyncio
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -44,13 +45,16 @@ class Round:
             await node.replica.store_records(StoreRequest(SegmentKey("uploads", 1), records))
         await cluster.submit(CommitReceipts(round=1, epoch=0, new=receipts, unchanged=[]))
 
-    async def commit_unlabelled_upload(self):
-        generator, model = self._generator, next(iter(LABELLED_UPLOADS.values()))
-        mean = [generator.gauss(0, 1) for _ in range(model.dimension)]
-        upload = create_upload(
-            model.space, [], [], [], TAGS[1], unlabelled_mean=mean, unlabelled_count=256
-        )
-        await self.commit_uploads({generator.choice(UNLABELLED_IDS): upload})
+    async def commit_unlabelled_uploads(self):
+        """Half of the unlabelled sites upload, with varying means and tags."""
+        generator, uploads = self._generator, {}
+        for site_id in generator.sample(UNLABELLED_IDS, len(UNLABELLED_IDS) // 2):
+            model = generator.choice(list(LABELLED_UPLOADS.values()))
+            mean = np.frombuffer(model.prototypes, "<f4").reshape(-1, model.dimension).mean(axis=0)
+            uploads[site_id] = create_upload(
+                model.space, [], [], [], model.tags, unlabelled_mean=mean, unlabelled_count=256
+            )
+        await self.commit_uploads(uploads)
 
     async def replace_labelled_upload(self):
         first, second = self._generator.sample(list(LABELLED_UPLOADS), 2)
@@ -104,9 +108,9 @@ async def test_blends_equal_a_fresh_computation(tmp_path, monkeypatch, seed):
         await open_round.run_early_job()
         await node.schedule_until(lambda: node.jobs[0].is_idle)
         changes = [open_round.replace_labelled_upload, open_round.toggle_confirmation]
-        changes += [open_round.toggle_node] * 2 + [open_round.commit_unlabelled_upload] * 4
+        changes += [open_round.toggle_node] * 2 + [open_round.commit_unlabelled_uploads] * 4
         # The first late upload always leaves blends to copy.
-        await open_round.commit_unlabelled_upload()
+        await open_round.commit_unlabelled_uploads()
         await open_round.run_early_job()
         await node.schedule_until(lambda: node.jobs[1].is_idle)
         assert copied_rows
