@@ -76,3 +76,43 @@ where there is now a status, but would mix in a neighbour's motion.
 40% in bursts raised WiCount's one person from 0.34 to 0.39, about the level of two. No public capture with
 labelled sources was found, so all mixtures are synthetic. The 12-bit decoding follows Espressif's description
 and has seen no real capture.
+
+## People who pause
+
+The limit of 10 on the faster side of a gap [split a source wherever motion started or stopped](bugs/bug-pausing-person-is-split-into-sources.md).
+The recordings had not shown it, probably because their receivers are noisy and their people never stop entirely.
+
+The limit stood in for a question that the code did not ask: is the faster side motion or damage? `_detect_motion` now asks it of a cluster that
+continues no source. Motion is correlated between adjacent subcarriers. It is also smooth in time, or else lasts 0.6 s. Such a cluster
+joins the nearest source within twice its own range, and a still cluster joins a moving source in the same way.
+
+We drew 30 simulated captures of 26 s for each case: 20 to 200 packets a second, noise of 0.1% to 3%, 1 to 3 people, and walks of 0.3 to 3 s between pauses of 0.5 to 5 s.
+A row is lost if it has no features, or if its `motion_320ms` is a quarter below that of the first source's undamaged packets without any splitting.
+
+| Lost rows | Before | Now |
+|---|---|---|
+| Abrupt stops | 20% | 1% |
+| Gradual stops | 5% | 0% |
+| Each person pauses at other times | 12% | 0% |
+| Motion that is 2.5 times as fast | 51% | 6% |
+| A person's paths vanish in a pause | 83% | 4% |
+| A second source in every other packet | 26% | 0% |
+| A second source in bursts | 26% | 2% |
+| Random damage in 15% of the packets, singly or in runs of five | 32%, 29% | 9%, 7% |
+
+Most of the remaining rows have walks of 0.3 s, or damage or a second source that hides a part of the walk.
+
+In empty rooms with a second source, a neighbour's motion, or random damage in 15% of the packets, no more rows showed motion than before.
+One case is worse. With runs of five packets that are each shifted from another subcarrier on, 4% of the rows show motion, against none, at 20 to 25 packets a second.
+Such damage is smooth over the subcarriers.
+
+On the public recordings, no row lost its features, and `motion_320ms` changed by over 0.01 in 13 of 12,279 rows.
+
+| What failed | Result |
+|---|---|
+| Smoothness in time alone | Motion that is too fast for the packet rate looks like damage: 10% of those rows were lost |
+| Also any run of 0.5 s | With damage in runs of 1 s, 73% of an empty room's rows showed motion, against 4%. The test of the subcarriers removed that |
+| Runs of 0.4 s instead of 0.6 s | 3% of the fast rows were lost, but shifted packets gave motion in 7% |
+| Never starting a source from an undecided cluster | After the noise rose twentyfold, no row had a count again. Such a cluster is now left out only within 0.6 s of its source |
+
+Choosing the source with the most motion was not tried, because damage or a neighbour would win.

@@ -2,12 +2,13 @@
 
 People change a channel continuously, whereas it jumps between the packets of two sources. So the
 packets of a step are clustered by their shapes, and each cluster continues the source whose last
-packet it can have moved from. See journal/csi-sources.md.
+packet it can have moved from. Motion that starts or stops also separates clusters, because their
+scales differ. The moving side alone decides such a transition. See journal/csi-sources.md.
 """
 
 import functools
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,12 +29,24 @@ _MAX_GAP_RATIO = 4
 _MAX_EXTRAPOLATION = 4
 # The faster side of a gap counts up to this multiple of the slower, since damage resembles speed.
 _MAX_ACCELERATION = 10
+# The time beside a gap in which the speeds of its sides are compared, and motion is recognized.
+_ENDPOINT_SECONDS = 0.4
+# A gap is a transition if the distance that is covered in that time differs by this factor.
+_MIN_TRANSITION_RATIO = 4
+# The distance across a transition is at most this multiple of the range of its motion.
+_MAX_RANGE_RATIO = 2
+# Echoes have short delays, so motion gives adjacent subcarriers at least this correlation.
+_MIN_SUBCARRIER_CORRELATION = 0.4
+# In slow motion, consecutive packets are within this share of the mean distance of all pairs.
+_MAX_CONSECUTIVE_SHARE = 0.45
+# Faster motion must last this long without an interruption.
+_MIN_ALIASED_SECONDS = 0.6
 # An outlier's radius exceeds this multiple of those of a packet shortly before it, and after it.
 _MAX_OUTLIER_RATIO, _OUTLIER_LAGS = 8, np.array([[-3, -2, -1], [1, 2, 3]])[..., None]
 # Bounds the memory.
 _MAX_SOURCE_COUNT = 8
 
-Indices = NDArray[np.intp]
+Indices, Times = NDArray[np.intp], NDArray[np.float64]
 
 
 class _Endpoint(NamedTuple):
@@ -41,8 +54,21 @@ class _Endpoint(NamedTuple):
 
     time: float
     # For each of the cluster's packets, starting with this one.
-    intervals_seconds: NDArray[np.float64]
+    intervals_seconds: Times
     distances: Floats
+
+    @classmethod
+    def from_packets(cls, times: Times, distances: Floats, indices: Indices) -> Self:
+        """`indices` starts with the endpoint's packet."""
+        time = times[indices[0]]
+        return cls(time, abs(times[indices] - time), distances[indices[0], indices])
+
+    def is_faster(self, other: Self) -> bool:
+        return self._compute_extent() > _MIN_TRANSITION_RATIO * other._compute_extent()
+
+    def _compute_extent(self) -> float:
+        count = int(self.intervals_seconds.searchsorted(_ENDPOINT_SECONDS))
+        return float(self.distances[: max(count, MIN_STEP_PACKET_COUNT)].max())
 
     def compute_max_distance(self, gap_seconds: float) -> float:
         count = max(int(self.intervals_seconds.searchsorted(gap_seconds)), _NEIGHBOUR_RANK) + 1
@@ -72,13 +98,11 @@ class SourceTracker:
         # By source: the index of its last packet in `distances`.
         last_indices = {key: packet_count + index for index, key in enumerate(self._sources)}
         groups: dict[int, Indices] = {}
-        clusters = list(_find_clusters(distances[:packet_count, :packet_count]))
+        clusters = list(_find_clusters(streams, distances[:packet_count, :packet_count]))
         starts = [x[0] for x in clusters if len(x) >= MIN_STEP_PACKET_COUNT]
         for cluster in clusters:
             first, last = cluster[0], cluster[-1]
-            start = _Endpoint(
-                times[first], times[cluster] - times[first], distances[first, cluster]
-            )
+            start = _Endpoint.from_packets(times, distances, cluster)
             # Of the clusters that overlap in time, only the nearest can continue a source.
             rivals = [index for index in starts if first < index < last]
             candidates = {
@@ -90,10 +114,19 @@ class SourceTracker:
             if key is None:
                 if len(cluster) < MIN_STEP_PACKET_COUNT:
                     continue
+                is_motion = _detect_motion(streams, distances, cluster)
+                candidates = {key: distances[first, index] for key, index in last_indices.items()}
+                key = self._find_transition(start, candidates, is_motion=is_motion)
+                if key is not None and not is_motion and start.is_faster(self._sources[key].end):
+                    # This may be too little of a movement to tell, which the next step continues.
+                    if start.time - self._sources[key].end.time < _MIN_ALIASED_SECONDS:
+                        continue
+                    key = None
+            if key is None:
                 key, self._next_id = self._next_id, self._next_id + 1
             groups[key] = np.union1d(groups[key], cluster) if key in groups else cluster
             if len(members := groups[key][::-1]) >= MIN_STEP_PACKET_COUNT:
-                end = _Endpoint(times[last], times[last] - times[members], distances[last, members])
+                end, last = _Endpoint.from_packets(times, distances, members), members[0]
                 self._sources[key] = _Source(end, streams.amplitudes[:, last : last + 1].copy())
                 last_indices[key] = last
         while len(self._sources) > _MAX_SOURCE_COUNT:
@@ -116,6 +149,50 @@ class SourceTracker:
             if distances[key] <= min(max(limits), _MAX_ACCELERATION * min(limits)):
                 return key
         return None
+
+    def _find_transition(
+        self, start: _Endpoint, distances: dict[int, float], *, is_motion: bool
+    ) -> int | None:
+        """Return the nearest source that the moving side of the gap to `start` can explain."""
+        for key in sorted(distances, key=distances.__getitem__):
+            end = self._sources[key].end
+            moving = end if end.is_faster(start) else start
+            limit = moving.compute_max_distance(start.time - end.time)
+            if moving is end or start.is_faster(end):
+                limit = max(limit, _MAX_RANGE_RATIO * float(moving.distances.max()))
+            elif not is_motion or end.time > start.time:
+                continue
+            if distances[key] <= limit:
+                return key
+        return None
+
+
+def _detect_motion(streams: Streams, distances: Floats, cluster: Indices) -> bool:
+    """Return whether the packets of `cluster` differ as by motion, and not as by damage.
+
+    Motion is smooth over the subcarriers. It is also smooth over time, or else too fast for the
+    packet rate, but then outlasts a run of damaged packets.
+    """
+    if len(cluster) < MIN_STEP_PACKET_COUNT:
+        return False
+    shapes = streams.amplitudes[:, cluster].swapaxes(0, 1)[:, streams.is_used]
+    gains = shapes.sum(axis=1, keepdims=True)
+    shapes /= np.where(gains > 0, gains, np.inf)
+    shapes -= shapes.mean(axis=0)
+    covariance = np.vdot(shapes[:, 1:], shapes[:, :-1])
+    if covariance <= _MIN_SUBCARRIER_CORRELATION * np.vdot(shapes, shapes):
+        return False
+    # A second source may send every other packet.
+    times = streams.times[cluster]
+    runs = np.split(times, np.flatnonzero(np.diff(cluster) > 2) + 1)
+    if any(run[-1] - run[0] >= _MIN_ALIASED_SECONDS for run in runs):
+        return True
+    indices = cluster[times < times[0] + _ENDPOINT_SECONDS]
+    if (count := len(indices)) < MIN_STEP_PACKET_COUNT:
+        return False
+    pairs = distances[np.ix_(indices, indices)]
+    mean_distance = pairs.sum() / (count * (count - 1))
+    return bool(pairs.diagonal(1).mean() < _MAX_CONSECUTIVE_SHARE * mean_distance)
 
 
 @functools.cache
@@ -142,7 +219,7 @@ def _compute_distances(amplitudes: Floats, streams: Streams) -> Floats:
     return np.asarray(distances)
 
 
-def _find_clusters(distances: Floats) -> Iterator[Indices]:
+def _find_clusters(streams: Streams, distances: Floats) -> Iterator[Indices]:
     """Yield the packets of each cluster without its outliers."""
     radii = np.maximum(np.partition(distances, _NEIGHBOUR_RANK)[:, _NEIGHBOUR_RANK], _MIN_RADIUS)
     is_near = distances <= _MAX_RADIUS_RATIO * radii
@@ -152,7 +229,9 @@ def _find_clusters(distances: Floats) -> Iterator[Indices]:
     for cluster in clusters:
         own_radii = radii[cluster]
         # Damaged packets are as far from each other as from the source that they interrupt.
-        if cluster[0] < largest[-1] and largest[0] < cluster[-1] and own_radii.min() > max_radius:
+        is_interruption = cluster[0] < largest[-1] and largest[0] < cluster[-1]
+        is_damage = is_interruption and own_radii.min() > max_radius
+        if is_damage and not _detect_motion(streams, distances, cluster):
             continue
         nearby_radii = own_radii.take(np.arange(len(cluster)) + _OUTLIER_LAGS, mode="wrap")
         yield cluster[own_radii <= _MAX_OUTLIER_RATIO * nearby_radii.min(axis=1).max(axis=0)]
