@@ -6,6 +6,7 @@ No correction moves a sample. A site that restores an older state and reads the 
 therefore forms the same blocks.
 """
 
+import bisect
 import heapq
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -66,6 +67,10 @@ class BlockIndex:
         self._groups: list[dict[int, list[Sample]]] = [{} for _ in range(CLASS_COUNT)]
         self._expiries: list[list[tuple[int, int]]] = [[] for _ in range(CLASS_COUNT)]
         self._class_sizes = CLASS_COUNT * [0]
+        # By class: the index of each group's first member, ascending.
+        self._first_indices: list[list[int]] = [[] for _ in range(CLASS_COUNT)]
+        # By class: a heap of (first index, expiry, block) of the expired groups that are too new.
+        self._deferred: list[list[tuple[int, int, int]]] = [[] for _ in range(CLASS_COUNT)]
         for sample in sorted([*samples, *self._vacancies.values()], key=_get_index):
             if sample.block == NO_BLOCK:
                 self._join_open_block(sample)
@@ -112,6 +117,7 @@ class BlockIndex:
     def evict_samples(self) -> list[Sample]:
         """Remove the largest class's members of its first block to expire, and return them.
 
+        The newer half of the class's blocks stays, however early they expire.
         If an open block is larger than that class, its oldest member leaves instead.
         """
         size, longest = max(self._class_sizes), max(self._open_blocks, key=len)
@@ -119,11 +125,17 @@ class BlockIndex:
             oldest = longest.pop(0)
             return [] if self._vacancies.pop(oldest.key, None) else [oldest]
         label = self._class_sizes.index(size)
+        first_indices, deferred = self._first_indices[label], self._deferred[label]
+        max_index = first_indices[(len(first_indices) - 1) // 2]
+        while deferred and deferred[0][0] <= max_index:
+            heapq.heappush(self._expiries[label], heapq.heappop(deferred)[1:])
         while True:
             expiry, block = heapq.heappop(self._expiries[label])
             members = self._groups[label].get(block)
             if members and self._compute_expiry(members[0]) == expiry:
-                return self._remove_group(label, block)
+                if members[0].index <= max_index:
+                    return self._remove_group(label, block)
+                heapq.heappush(deferred, (members[0].index, expiry, block))
 
     def flush_blocks(self, log: LabelLog) -> LabelLog:
         """Return `log` with the blocks that were completed since the last call."""
@@ -173,8 +185,10 @@ class BlockIndex:
         members = self._groups[sample.label].setdefault(sample.block, [])
         members.append(sample)
         if sample.index < members[0].index:
+            self._remove_first_index(sample.label, members[0].index)
             members[0], members[-1] = sample, members[0]
         if members[0] is sample:
+            bisect.insort(self._first_indices[sample.label], sample.index)
             expiry = self._compute_expiry(sample)
             heapq.heappush(self._expiries[sample.label], (expiry, sample.block))
         self._class_sizes[sample.label] += 1
@@ -182,7 +196,12 @@ class BlockIndex:
     def _remove_group(self, label: int, block: int) -> list[Sample]:
         members = self._groups[label].pop(block)
         self._class_sizes[label] -= len(members)
+        self._remove_first_index(label, members[0].index)
         return members
+
+    def _remove_first_index(self, label: int, index: int) -> None:
+        first_indices = self._first_indices[label]
+        del first_indices[bisect.bisect_left(first_indices, index)]
 
     def _compute_expiry(self, sample: Sample) -> int:
         return sample.index + (sample.key >> LABEL_BITS) % self._max_extension

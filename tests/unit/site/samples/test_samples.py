@@ -277,6 +277,21 @@ def test_window_is_bounded_keeps_a_rare_class_and_ignores_batch_size():
     assert np.median(kept_features) > 8000
 
 
+@pytest.mark.parametrize("class_shares", [[1], [0.25] * 4, [0.8, 0.1, 0.05, 0.05]])
+def test_full_window_keeps_the_newest_samples_and_some_old_ones(class_shares):
+    generator, model = np.random.default_rng(0), SiteModel(create_encoder(8))
+    labels = generator.choice(len(class_shares), 20_000, p=class_shares)
+    features, times = generator.normal(size=(len(labels), 8)), np.arange(len(labels))
+    model.add_samples(features[:-200], labels[:-200], times[:-200])
+    restarted = SiteModel.from_records(model.export_records())
+    for item in model, restarted:
+        assert item.add_samples(features[-200:], labels[-200:], times[-200:]) == 200
+    retained_times = model.get_samples()[2]
+    assert np.isin(times[-200:], retained_times).all()
+    assert np.array_equal(retained_times, restarted.get_samples()[2])
+    assert (retained_times < len(labels) - samples.WINDOW_SIZE).sum() > 200
+
+
 def test_set_labels_corrects_withdraws_and_restores():
     model = SiteModel(create_encoder(SAMPLE_COUNT))
     for labels, change_count, classes in (
