@@ -204,7 +204,7 @@ class Site:
         """
         self._store.validate_process()
         self._validate_columns(features)
-        with self._state.lock_model() as model:
+        with self._state.lock_samples() as model:
             if self._store.legacy_row_digests and ids is None:
                 features, labels, times = remove_learned_rows(
                     model, self._store.legacy_row_digests, features, labels, times

@@ -14,13 +14,15 @@ from protoblend.site.labels import (
     convert_periods,
     find_periods,
 )
-from protoblend.site.state.label_update import SampleUpdate
+from protoblend.site.state.label_update import NO_LOCK, Lock, SampleUpdate
 from protoblend.site.state.store import SiteStore
 
 _logger = logging.getLogger("protoblend.site")
 
 
-def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
+def import_labels(
+    store: SiteStore, labels: LabelPeriods, model_lock: Lock = NO_LOCK
+) -> LabelResult:
     """Change the statements and samples, without saving. Raises `StateError`, `ValueError`."""
     has_row_zone = labels.is_wall_clock or labels.has_utc_rows
     if store.settings.has_naive_times and labels.periods and not has_row_zone:
@@ -38,7 +40,8 @@ def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
         return LabelResult(label_count, 0, 0, 0, None)
     try:
         store.expire_rows()
-        update = SampleUpdate(store, store.row_history, periods.max(initial=-math.inf))
+        label_time = periods.max(initial=-math.inf)
+        update = SampleUpdate(store, store.row_history, label_time, model_lock)
         rows = update.join_rows(periods, labels.list_cleared_periods(update.week_start))
         line_indices = find_periods(periods, rows.times)
         is_labelled = line_labels[line_indices] != NO_LABEL

@@ -1,5 +1,6 @@
 """Reads a site's rows, to keep its samples in step with them and with its statements."""
 
+import contextlib
 import itertools
 import math
 import time
@@ -22,20 +23,29 @@ from protoblend.site.state.label_join import (
 from protoblend.site.state.label_table import LabelTable
 from protoblend.site.state.row_history import RETENTION_SECONDS, RowHistory
 
+Lock = contextlib.AbstractContextManager[object]
+
+NO_LOCK: Lock = contextlib.nullcontext()
 _BATCH_SIZE = 1024
 
 
 class SampleUpdate:
     """Call `join_rows`, and pass `table` or a successor to `apply_table`. All raise `OSError`.
 
-    `label_time` is the latest time of any new labels.
+    `label_time` is the latest time of any new labels. Other threads may count meanwhile if they
+    hold `model_lock`, but must change neither the samples nor the table.
     """
 
     def __init__(
-        self, content: SiteContent, history: RowHistory, label_time: float = -math.inf
+        self,
+        content: SiteContent,
+        history: RowHistory,
+        label_time: float = -math.inf,
+        model_lock: Lock = NO_LOCK,
     ) -> None:
         assert content.model
         self._content, self._model, self._history = content, content.model, history
+        self._model_lock = model_lock
         self.table, samples = content.label_table, content.model.sample_store.samples
         is_stated, recorded_times = find_stated_samples(self.table, samples), history.read_times()
         times = np.append(recorded_times, samples["time"][is_stated])
@@ -79,12 +89,15 @@ class SampleUpdate:
         table = table.select_periods(
             np.vstack([_list_hour_periods(old_hours), (week_start, np.inf)])
         )
-        self._content.label_table, self._model.sample_store = table, store
+        with self._model_lock:
+            self._content.label_table, self._model.sample_store = table, store
         return changed_count
 
     def _read_encodable_rows(self, times: Floats) -> Iterator[tuple[Integers, NDArray[np.void]]]:
         for indices, samples, _ in self._read_rows(times):
-            is_encodable = np.array([*map(self._model.can_encode, samples["features"])], bool)
+            # A program's own encoder need not be thread-safe.
+            with self._model_lock:
+                is_encodable = np.array([*map(self._model.can_encode, samples["features"])], bool)
             yield indices[is_encodable], samples[is_encodable]
 
     def _read_rows(self, times: Floats) -> Iterator[tuple[Integers, NDArray[np.void], Booleans]]:
@@ -99,12 +112,14 @@ class SampleUpdate:
             yield indices[is_current], samples[is_current], is_ambiguous[is_current]
 
 
-def label_new_rows(content: SiteContent, history: RowHistory, hours: Collection[float]) -> int:
+def label_new_rows(
+    content: SiteContent, history: RowHistory, hours: Collection[float], model_lock: Lock = NO_LOCK
+) -> int:
     """Apply the earlier statements to the rows of `hours`. Returns the number of new samples."""
     periods = _list_hour_periods(np.array(sorted(hours), np.float64))
     if not len(periods := periods[content.label_table.find_stated_periods(periods)]):
         return 0
-    update = SampleUpdate(content, history)
+    update = SampleUpdate(content, history, model_lock=model_lock)
     rows = update.join_rows(periods)
     return update.apply_table(update.table, rows)
 

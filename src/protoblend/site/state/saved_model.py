@@ -53,8 +53,11 @@ class SavedModel:
         register_fork_handler(self, SavedModel._create_locks)
 
     def _create_locks(self) -> None:
-        # Counting takes only the first lock, so it never waits for the disk.
+        # Counting takes only the first lock, so it never waits for the disk or for an import.
+        # A thread acquires them in the reverse order.
         self._model_lock = threading.RLock()
+        # Keeps `add_samples` from changing the samples from which an import derives the next ones.
+        self._samples_lock = threading.RLock()
         self._disk_lock = threading.RLock()
 
     @contextlib.contextmanager
@@ -62,6 +65,12 @@ class SavedModel:
         with self._model_lock:
             assert self._store.model
             yield self._store.model
+
+    @contextlib.contextmanager
+    def lock_samples(self) -> Iterator[SiteModel]:
+        """Like `lock_model`, for a caller that changes the samples. Waits for an import."""
+        with self._samples_lock, self.lock_model() as model:
+            yield model
 
     @contextlib.contextmanager
     def change_store(self) -> Iterator[SiteStore]:
@@ -128,15 +137,20 @@ class SavedModel:
     def label_new_rows(self, hours: Collection[float]) -> None:
         """Apply earlier statements to the rows of `hours`, and save. A failure is logged."""
         store = self._store
-        if not (hours and store.label_table.statements):
+        if not hours:
             return
         with self._disk_lock:
+            if not store.label_table.statements:
+                return
             self.detect_replacement()
             try:
-                with self.lock_model() as model:
+                with self._samples_lock:
                     assert store.row_history
-                    if store.is_replaced or not label_new_rows(store, store.row_history, hours):
+                    if store.is_replaced or not label_new_rows(
+                        store, store.row_history, hours, self._model_lock
+                    ):
                         return
+                with self.lock_model() as model:
                     model.fit()
             except OSError as error:
                 _logger.error("cannot read the recorded rows for their labels: %s", error)
@@ -182,8 +196,9 @@ class SavedModel:
         with self._disk_lock:
             self.detect_replacement()
             self._store.validate_directory()
+            with self._samples_lock:
+                result = import_labels(self._store, labels, self._model_lock)
             with self.lock_model() as model:
-                result = import_labels(self._store, labels)
                 model.fit()
             self.save()
         return result
