@@ -116,3 +116,6 @@ On the public recordings, no row lost its features, and `motion_320ms` changed b
 | Never starting a source from an undecided cluster | After the noise rose twentyfold, no row had a count again. Such a cluster is now left out only within 0.6 s of its source |
 
 Choosing the source with the most motion was not tried, because damage or a neighbour would win.
+
+The error of presence without labels is unstable. With the same model, it was 8.4% before this change and 6.6% after it, although so few rows
+changed. We therefore claim no gain.
