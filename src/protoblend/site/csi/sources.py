@@ -46,7 +46,8 @@ _MAX_OUTLIER_RATIO, _OUTLIER_LAGS = 8, np.array([[-3, -2, -1], [1, 2, 3]])[..., 
 # Bounds the memory.
 _MAX_SOURCE_COUNT = 8
 
-Indices, Times = NDArray[np.intp], NDArray[np.float64]
+Indices = NDArray[np.intp]
+Times = NDArray[np.float64]
 
 
 class _Endpoint(NamedTuple):
