@@ -79,7 +79,11 @@ A report for today may list the whole day. Since [statements reach later rows](l
 | Label only rows that exist at the import, as 0.4.0 did | Loses a timetable, and a backlog. Still wrong if the import is hours after the export |
 | Drop the zeros after the last passage | Loses every lecture in progress, and every closed day |
 | **End a door counter's labels at the file's modification time** | Chosen. A time that is over 15 minutes before a passage is wrong, so the import's time or none is used |
-| The same for files of counts | A timetable is older than all its lines. So only the import's time counts there, and only for 3 or more adjacent periods with one count |
+| The same for files of counts | A timetable is older than all its lines. So only the import's time counts there, and only for 3 or more adjacent periods with one count, in a file that is newer than its first period |
 
 A report that gets a new modification time hours after its export has the bytes of a room that nobody left. A device whose
-clock is behind the passages has no time to compare with. Both keep the wrong labels until the next import of that path.
+clock is behind the passages has no time to compare with. Both keep the wrong labels until the next import of that path. So does a report of counts that is
+imported hours after its export.
+
+The first version [lost labels of ordinary files](bugs/bug-ordinary-label-files-lose-labels.md). A timetable that was saved after its first period began, and that ends with
+equal periods, still has the bytes of a report. It loses those periods, and up to an hour of the present one if their count is 0.

@@ -95,7 +95,7 @@ def read_label_file(
     if file_times and label_options.in_columns:
         periods = remove_future_balances(periods, last_passage_time, file_times)
     elif file_times:
-        periods = remove_placeholders(periods, file_times.import_time)
+        periods = remove_placeholders(periods, file_times)
     if row_time_zone:
         wall_clock_periods = convert_to_wall_clock(periods.periods, row_time_zone)
         periods = msgspec.structs.replace(periods, periods=wall_clock_periods)

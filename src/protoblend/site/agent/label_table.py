@@ -69,6 +69,8 @@ class LabelLine(NamedTuple):
     other_cells: tuple[str, ...] = ()
     # The hour of the first time, if it may be that of a 12-hour clock without AM or PM.
     half_day_hour: int | None = None
+    # For each option of the form `COLUMN=VALUE`, whether the line has that value.
+    directions: tuple[bool, ...] = ()
 
 
 class LabelTable(Table[LabelLine]):
@@ -269,7 +271,7 @@ class LabelTable(Table[LabelLine]):
             self._truncation_detector.check_record(record, self.header.delimiter)
         for index, may_be_key in self._other_columns:
             self._check_other_cell(self.header.names[index], cells[index].strip(), may_be_key)
-        counts, error = [], ""
+        counts, flags, error = [], [], ""
         for index in self._count_indices:
             counts.append(count := parse_number(text := cells[index], self.has_decimal_comma))
             if not math.isfinite(count) and (text.lstrip().startswith("#") or not is_missing(text)):
@@ -306,9 +308,8 @@ class LabelTable(Table[LabelLine]):
                 )
         others = (cell for index, cell in enumerate(cells) if index not in self._line_indices)
         hour = int(hours[0][1]) if hours[0] else None
-        return LabelLine(
-            record.line_number, times, counts, error, tuple(others) if self._passages else (), hour
-        )
+        other_cells = tuple(others) if self._passages else ()
+        return LabelLine(record.line_number, times, counts, error, other_cells, hour, tuple(flags))
 
     def _apply_filters(self, cells: list[str]) -> None:
         """A spreadsheet exports a merged cell's value in its first row only."""

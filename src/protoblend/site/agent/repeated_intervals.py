@@ -20,15 +20,32 @@ def refuse_repeated_intervals(
     lines: list[LabelLine], starts: list[float], column_names: Sequence[str]
 ) -> None:
     """Raises `PeriodError`. `column_names` are those of each line's `other_cells`."""
+    groups = collections.defaultdict[tuple[bool, ...], list[int]](list)
+    for index, line in enumerate(lines):
+        groups[line.directions].append(index)
+    for indices in groups.values():
+        group_starts = [starts[index] for index in indices]
+        if _has_repeated_interval([lines[index] for index in indices], group_starts, column_names):
+            line_counts = collections.Counter(group_starts)
+            raise PeriodError(
+                max(indices, key=lambda index: (line_counts[starts[index]], index)),
+                "an earlier line has the same interval. Delete the incomplete one. If it is "
+                "another door's, name the doors in a column `door`, and pass --ignore-column door",
+            )
+
+
+def _has_repeated_interval(
+    lines: list[LabelLine], starts: list[float], column_names: Sequence[str]
+) -> bool:
     line_counts = collections.Counter(starts)
     min_count, max_count = min(line_counts.values()), max(line_counts.values())
     if max_count == 1:
-        return
+        return False
     # Unnamed doors give every interval equally many lines, and do not always count alike.
     distinct_lines = {(start, *line.counts) for start, line in zip(starts, lines, strict=True)}
     has_passages = any(any(line.counts) for line in lines)
     if min_count == max_count and (len(distinct_lines) > len(line_counts) or not has_passages):
-        return
+        return False
     indices = range(len(column_names))
     for columns in {*((index,) for index in indices), tuple(indices)} - {()}:
         doors = [tuple(line.other_cells[index] for index in columns) for line in lines]
@@ -36,14 +53,10 @@ def refuse_repeated_intervals(
         if len(set(key_counts.values())) > 1 or len(key_counts) == len(line_counts):
             continue
         if all(_is_door_name(column_names[index]) for index in columns):
-            return
+            return False
         if len(set(doors)) <= _MAX_VALUE_RATIO * max_count and not _has_copy(lines, starts, doors):
-            return
-    raise PeriodError(
-        max(index for index, start in enumerate(starts) if line_counts[start] == max_count),
-        "an earlier line has the same interval. Delete the incomplete one. If it is another "
-        "door's, name the doors in a column `door`, and pass --ignore-column door",
-    )
+            return False
+    return True
 
 
 def _is_door_name(name: str) -> bool:
@@ -61,5 +74,8 @@ def _are_copies(first: _Series, second: _Series) -> bool:
     """Whether both agree where they overlap, except in the last interval, which may be open."""
     start, end = max(min(first), min(second)), min(max(first), max(second))
     overlaps = [{key: x[key] for key in x if start <= key < end} for x in (first, second)]
-    has_evidence = not overlaps[0] or any(map(any, overlaps[0].values()))
-    return end in first and end in second and has_evidence and overlaps[0] == overlaps[1]
+    if end not in first or end not in second or overlaps[0] != overlaps[1]:
+        return False
+    # A seldom used door has one line amid another's. An export starts where the other one ends.
+    is_continued = max(first) == min(second) or max(second) == min(first)
+    return is_continued or any(map(any, overlaps[0].values()))

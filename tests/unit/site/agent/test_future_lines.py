@@ -18,6 +18,7 @@ from protoblend.site.labels import NO_LABEL
 from protoblend.site.state.label_table import LabelTable
 from protoblend.site.state.store import SiteStore
 from tests.support.cluster import run_cli
+from tests.support.promises import BrokenPromiseError, check_promise
 
 START, STEP_SECONDS = 1_799_402_400, 900
 PASSAGES = LabelOptions(in_columns=["in"], out_columns=["out"])
@@ -59,9 +60,39 @@ def test_balance_ends_at_the_export(modification_step, import_step, expected, is
     assert read_labels(text, options, modification_step, import_step) == expected
 
 
-def test_balance_after_the_last_event_ends_at_the_export():
-    text = f"time,in,out\n{START},2,0\n{START + STEP_SECONDS},1,0\n"
-    assert read_labels(text, PASSAGES._replace(time_marks="event"), 1.5, 9) == ([2, 3], 1.5)
+@pytest.mark.parametrize("modification_step", [0.99, 1, 1.5])
+@pytest.mark.parametrize(("import_step", "expected_end"), [(1.75, 1.75), (9, 2)])
+@pytest.mark.parametrize("future_count", [0, 3])
+def test_balance_after_the_last_event_holds_until_the_import_or_its_usual_end(
+    modification_step, import_step, expected_end, future_count
+):
+    entries = enumerate([2, 1, *future_count * [0]])
+    text = "time,in,out\n" + "".join(f"{START + STEP_SECONDS * i},{x},0\n" for i, x in entries)
+    options = PASSAGES._replace(time_marks="event")
+    assert read_labels(text, options, modification_step, import_step) == ([2, 3], expected_end)
+
+
+def test_interval_of_a_counter_whose_clock_is_slightly_ahead_has_ended():
+    assert read_labels(format_report("in,out", ["2,0"]), PASSAGES, 0.99, 0.99) == ([2], 1)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="report_hides_its_export_time")
+@pytest.mark.parametrize(
+    ("header", "cells", "steps"),
+    [
+        # The report was copied later, or the device's clock is behind.
+        ("in,out", ["2,0", "3,0", *4 * ["0,0"]], (9, 9)),
+        ("in,out", ["2,0", "3,0", *4 * ["0,0"]], (-100, -100)),
+        # A report of counts is imported later.
+        ("label", [2, 5, *4 * [0]], (2, 9)),
+    ],
+)
+def test_report_labels_nothing_after_its_export(header, cells, steps):
+    """Each was exported after two intervals."""
+    options = LabelOptions() if header == "label" else PASSAGES
+    result = read_labels(format_report(header, cells), options, *steps)
+    with check_promise():
+        assert result == ([2, 5], 2)
 
 
 def test_report_without_an_ended_interval_is_refused():
@@ -75,6 +106,7 @@ def test_report_without_an_ended_interval_is_refused():
         ([3, 8, 0, 0, 0], 1.5, 1.5),
         ([3, 8, 8, 8, 8], 2, 2),
         ([3, 0, 0, 0, 0], 1.5, 1),
+        ([3, 8, 8, 8, 8], 1.5, 1.5),
         # These are timetables.
         ([3, 8, 0, 0, 4], 1.5, 5),
         ([3, 8, 8, 0, 0], 2.5, 5),
@@ -85,6 +117,23 @@ def test_report_without_an_ended_interval_is_refused():
 def test_future_periods_with_one_count_are_placeholders(counts, import_step, expected_end):
     text = format_report("label", counts)
     assert read_labels(text, LabelOptions(), 0.5, import_step)[1] == expected_end
+
+
+def test_timetable_that_is_older_than_its_periods_has_no_placeholders():
+    assert read_labels(format_report("label", [3, 0, 0, 0, 0]), LabelOptions(), -1, 1.5)[1] == 5
+
+
+def test_present_day_of_a_closed_room_keeps_its_label():
+    lines = (f"{START + 86400 * i},{START + 86400 * (i + 1)},{4 * (not i)}\n" for i in range(5))
+    text = "start,end,label\n" + "".join(lines)
+    assert read_labels(text, LabelOptions(), 150, 150) == ([4, 0], 150)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="timetable_looks_like_report")
+def test_new_timetable_that_ends_with_equal_periods_labels_them():
+    result = read_labels(format_report("label", [3, 0, 0, 0, 0]), LabelOptions(), 1.5, 1.5)
+    with check_promise():
+        assert result == ([3, 0, 0, 0, 0], 5)
 
 
 @pytest.mark.parametrize("new_count", [0, ""])

@@ -402,10 +402,20 @@ def test_an_ignored_column_does_not_hide_a_repeated_interval(series):
         ([1, 1, 1], [2, None, 1], [None, None, None, 3]),
         ([1, 2, 0], [0, 2, 1]),
         ([0, 0, 0], [0, 0, 0]),
+        ([3, 2, 1], [None, 1]),
     ],
 )
 def test_doors_add_up_whatever_the_name_of_their_column(series):
     assert read_series("Eingang", *series)[-1] == sum(filter(None, itertools.chain(*series)))
+
+
+def test_the_two_directions_of_an_interval_are_no_repeat():
+    cells = [(0, "in,3"), (1, "in,2"), (1, "out,1"), (2, "out,4")]
+    text = "time,way,people\n" + "".join(f"{START + 900 * i},{cell}\n" for i, cell in cells)
+    options = {"amount_column": "people", "time_marks": "end", **DIRECTIONS}
+    assert read_labels(text, **options).labels == [3, 4, 0]
+    with pytest.raises(ValueError, match="line 6: an earlier line has the same interval"):
+        read_labels(text + f"{START + 1800},out,3\n", **options)
 
 
 @pytest.mark.xfail(
