@@ -27,6 +27,7 @@ from tests.support.mock_cluster import (
     delay_responses,
     lose_upload_response,
 )
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import FEATURE_COUNT, ToySite, create_blend
 
 LABELS = np.repeat([0, 1, 2, 3], [9, 6, 4, 2])
@@ -174,6 +175,25 @@ async def test_site_notices_an_early_close_before_its_upload_time(
     else:
         cluster.close_time = 0
     await wait_until(lambda: (2 + is_closed, 1) in cluster.uploads)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="early_close_is_noticed_late")
+async def test_site_notices_an_early_close_of_a_default_round(cluster, create_site, monkeypatch):
+    delays = []
+
+    def draw_delay(_, max_seconds):
+        delays.append(max_seconds if max_seconds > 100 and (1, 1) in cluster.uploads else 0)
+        return delays[-1]
+
+    monkeypatch.setattr(rounds, "random", SimpleNamespace(uniform=draw_delay))
+    monkeypatch.setattr(rounds, "_CHECK_INTERVAL_SECONDS", 0.05)
+    create_site().start()
+    await wait_until(lambda: (1, 1) in cluster.uploads)
+    cluster.close_round()
+    await wait_until(lambda: any(delays))
+    cluster.close_round()
+    with check_promise():
+        await wait_until(lambda: (3, 1) in cluster.uploads, 1)
 
 
 async def test_starting_agent_needs_one_connection_and_repeats_no_request(cluster, create_site):
