@@ -112,4 +112,11 @@ A sensor with 80% settings that its labels have not proven gets no mean either. 
 | With the mean | 1.02, 1.33 | 1.02, 1.33 |
 | Without it | 1.01, 1.29 | No count, 3.64 |
 
-We accepted that cost, because a tag removes it, and the site's warning names the tag.
+We first accepted that cost, because a tag removes it. A review [did not](bugs/bug-healthy-sensor-loses-unlabelled-mean.md), because 0.4.0 gave such a site its counts. Two rules now keep a healthy sensor's rows.
+
+| Rule | Reason | Price |
+|---|---|---|
+| Until a day after the first mean, constant columns are settings if another column rises and falls between runs. Its runs' means must vary 5 times as much as noise explains, and their squared steps must exceed half of that variance | People come and go. Noise fails the first condition, and a drift the second. Later, the rows that showed a column to be live may have left the sample | A sensor that is stalled from its first row shows its measurement if a live column follows the count, as its prototypes do. A sensor with unproven settings keeps the mean of its first day |
+| A measurement is no stall if the sensor returns to it after a run of live rows | Integers with a noise of 0.06 or less hardly change in an empty room | None found |
+
+Undoing the check was the other option. It would again show the measurement of every sensor that stalls after months.

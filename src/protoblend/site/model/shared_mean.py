@@ -53,6 +53,7 @@ def update_shared_mean(
 
     It changes whenever the stream has doubled on the first day, and later at most once a day.
     """
+    is_first_day = True
     if mean is not None and mean.space == encoder.space:
         start = mean.published_at
         if not 0 <= now - start < _MAX_STEP_SECONDS:
@@ -71,7 +72,7 @@ def update_shared_mean(
     rows = encoder.encode(features)
     if _count_distinct_rows(rows) < MIN_UNLABELLED_COUNT:
         return mean
-    is_stalled = find_stalled_rows(store, split_runs(features))
+    is_stalled = find_stalled_rows(store, split_runs(features), is_new_sensor=is_first_day)
     if np.count_nonzero(~is_stalled) < MIN_UNLABELLED_COUNT:
         _logger.warning(_STALL_WARNING)
     rows = rows[np.isfinite(rows).all(axis=1) & ~is_stalled]

@@ -42,6 +42,10 @@ _MAX_DRIFT_STATISTIC = 8
 _MIN_SETTING_SHARE = 0.9
 # A measurement in more of a site's unlabelled rows than this is a stall.
 _MAX_HOLD_ROW_COUNT = 32
+# People change a column if its runs' means vary this many times as much as noise explains.
+_MIN_RUN_VARIANCE_RATIO = 5
+# A drift's squared steps between runs are under this share of that variance. Noise gives 2.
+_MIN_RUN_STEP_SHARE = 0.5
 
 _Rows = TypeVar("_Rows", Floats, Rows)
 
@@ -97,11 +101,15 @@ class HoldDetector:
         """Mark the rows of `[run, row, feature]` that belong to a long hold, in one flat array."""
         rows, blocks = np.concatenate(runs), runs[:, [0, runs.shape[1] // 2, -1]]
         is_checked, is_stalled = np.zeros((2, len(rows)), bool)
-        for index in runs.shape[1] * np.flatnonzero(self.find_held_blocks(blocks)):
+        is_held = self.find_held_blocks(blocks)
+        for index in runs.shape[1] * np.flatnonzero(is_held):
             if is_checked[index]:
                 continue
             is_checked |= (is_match := self._match_rows(rows, rows[[index]]))
-            if is_match.sum() > _MAX_HOLD_ROW_COUNT:
+            # A quiet room returns to its values after a visit. A stall ends with new ones.
+            first, last = np.flatnonzero(is_match)[[0, -1]] // runs.shape[1]
+            is_live = ~(is_held | is_match.reshape(len(runs), -1).any(axis=1))
+            if is_match.sum() > _MAX_HOLD_ROW_COUNT and not is_live[first:last].any():
                 held = split_blocks(rows[is_match])
                 if self.find_quiet_blocks(held, np.ones(len(held), bool)).mean() < 1 / 2:
                     is_stalled |= is_match
@@ -193,6 +201,22 @@ def find_setting_columns(features: Rows, labels: Integers, unlabelled_features: 
     if is_setting.any():
         is_setting &= _has_separating_column(features, labels)
     return is_setting
+
+
+def find_unlabelled_setting_columns(runs: Rows, sample_features: Rows) -> Booleans:
+    """Mark the settings of `[run, row, feature]`, in order of time, without using labels.
+
+    They have one value in every run and sample, while another column rises and falls between runs.
+    """
+    values = np.sort(runs[0], axis=0)[runs.shape[1] // 2]
+    is_setting = ((runs == values).mean(axis=1) > 1 / 2).all(axis=0) & (values != 0)
+    is_setting &= (sample_features == values).all(axis=0)
+    live_runs = runs[..., ~is_setting].astype(np.float64)
+    means, noise_variances = live_runs.mean(axis=1), live_runs.var(axis=1).mean(axis=0)
+    variances, squared_steps = means.var(axis=0), np.square(np.diff(means, axis=0)).mean(axis=0)
+    is_changing = variances > _MIN_RUN_VARIANCE_RATIO * noise_variances / runs.shape[1]
+    is_changing &= squared_steps > _MIN_RUN_STEP_SHARE * variances
+    return np.asarray(is_setting & is_changing.any())
 
 
 def _has_separating_column(features: Rows, labels: Integers) -> bool:

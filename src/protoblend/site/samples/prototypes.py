@@ -9,7 +9,12 @@ import numpy as np
 from protoblend.site.arrays import Booleans, ClassMeans, Floats, Integers, Rows, find_finite_rows
 from protoblend.site.encoder import Encoder, FeatureEncoder
 from protoblend.site.samples.block_log import BLOCK_SIZE, NO_NOISE
-from protoblend.site.samples.holds import HoldDetector, find_setting_columns, split_blocks
+from protoblend.site.samples.holds import (
+    HoldDetector,
+    find_setting_columns,
+    find_unlabelled_setting_columns,
+    split_blocks,
+)
 from protoblend.site.samples.masking import Blocks, mask_held_values, mask_sum
 from protoblend.site.samples.store import SampleStore
 
@@ -82,10 +87,13 @@ def compute_prototypes(
     return ClassMeans(np.array(labels, np.int64), np.array(counts, np.float64), means_array)
 
 
-def find_stalled_rows(store: SampleStore, runs: Rows) -> Booleans:
+def find_stalled_rows(store: SampleStore, runs: Rows, *, is_new_sensor: bool) -> Booleans:
     """Mark the unlabelled rows of `[run, row, feature]` whose mean would show one measurement."""
     features = cast(Rows, np.concatenate(runs))
     site_features, is_setting = _find_settings(store, features)
+    # An older sensor's columns may have varied in rows that have left the sample.
+    if is_new_sensor:
+        is_setting |= find_unlabelled_setting_columns(runs, site_features)
     # The samples show the site's spread even if every unlabelled row is held.
     features = site_features if len(site_features) >= BLOCK_SIZE**2 else features
     detector = HoldDetector(split_blocks(features * ~is_setting))

@@ -5,6 +5,8 @@ import pytest
 
 from benchmarks.upload_privacy import QuadraticEncoder
 from protoblend import SiteModel, create_encoder
+from protoblend.site.model.shared_mean import update_shared_mean
+from protoblend.site.model.unlabelled import UnlabelledRows
 from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import create_blend
 
@@ -258,6 +260,80 @@ def test_sensor_with_proven_settings_has_an_unlabelled_mean():
     unlabelled_rows[:, -2:] = draw_rows(512)[:, -2:]
     model.add_unlabelled_rows(unlabelled_rows)
     assert model.build_upload().unlabelled_count == 512
+
+
+def draw_visited_rows(live_count=2):
+    """Return rows with one value in all but the last `live_count` columns, which people change."""
+    counts = np.resize([0, 4, 8, 1, 6], 16).repeat(32)
+    return hold_rows(draw_rows(len(counts)) + counts[:, None], live_count=live_count)
+
+
+def count_mean_rows(rows, model=None):
+    model = model or create_model(0)
+    model.add_unlabelled_rows(rows)
+    return model.build_upload().unlabelled_count or 0
+
+
+@pytest.mark.parametrize("live_count", [1, 6])
+def test_sensor_with_settings_needs_no_labels_for_its_unlabelled_mean(live_count):
+    assert count_mean_rows(draw_visited_rows(live_count)) == 512
+
+
+@pytest.mark.parametrize("evidence", ["samples", "live run", "drift"])
+def test_stall_has_no_unlabelled_mean_although_its_live_column_changes(evidence):
+    rows = draw_visited_rows()
+    if evidence == "live run":
+        rows[:16] = draw_rows(16, 7)
+    elif evidence == "drift":
+        rows[:, -2:] = draw_rows(512)[:, -2:] + np.linspace(0, 10, 512)[:, None]
+    assert not count_mean_rows(rows, create_model(60 * (evidence == "samples")))
+
+
+def test_stall_after_the_first_day_is_not_taken_for_settings():
+    encoder, empty = create_encoder(FEATURE_COUNT), UnlabelledRows.create_empty(FEATURE_COUNT)
+    store = create_model(0).sample_store
+    live, stalled = (empty.add_rows(x.astype("f4")) for x in (draw_rows(256), draw_visited_rows()))
+    mean = update_shared_mean(None, live, store, encoder, 1e9)
+    assert update_shared_mean(mean, stalled, store, encoder, 1e9 + 2 * 86400) is mean
+
+
+def test_unlabelled_mean_has_the_rows_to_which_a_very_quiet_room_returns():
+    rows = hold_rows(draw_rows(512, deviation=3), live_count=3).round()
+    rows[192:256] = draw_rows(64, 7, 3).round()
+    assert count_mean_rows(rows) > 448
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="settings_look_like_stall")
+def test_sensor_with_settings_has_an_unlabelled_mean_before_the_count_changes():
+    row_count = count_mean_rows(hold_rows(draw_rows(512), live_count=2))
+    with check_promise():
+        assert row_count
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="stall_looks_like_settings")
+@pytest.mark.parametrize("case", ["live column", "gain", "partial"])
+def test_unlabelled_mean_shows_no_stalled_measurement(case):
+    model, gains = create_model(0), np.random.default_rng(3).normal(1, 0.05, (512, 1))
+    rows = {
+        "live column": draw_visited_rows(),
+        "gain": hold_rows(draw_rows(512)) * gains,
+        "partial": hold_rows(draw_rows(512), live_count=8),
+    }[case]
+    model.add_unlabelled_rows(rows)
+    mean = model.build_upload().get_unlabelled_mean()
+    with check_promise():
+        assert mean is None or compute_error(mean[:24], draw_rows(1)[0, :24]) > 0.4
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="stall_looks_like_settings")
+def test_stalled_sensor_whose_live_column_drifts_between_single_runs_shares_nothing():
+    model, labels = create_model(0), np.repeat([0, 4, 8], 30)
+    rows = hold_rows(draw_rows(len(labels)))
+    rows[:, -1] += np.repeat([0, 3, 6], 30)
+    model.add_samples(rows, labels, 1e9 + 3600.0 * labels + np.arange(len(labels)))
+    classes = model.build_upload().classes
+    with check_promise():
+        assert not classes
 
 
 @pytest.mark.parametrize("labels", [[0, 4, 8], [0, 9, 2, 5, 9, 0, 5, 2], [*range(6), 4, 3, 2, 1]])
