@@ -18,6 +18,8 @@ STEP_BIN_COUNT = round(STEP_SECONDS / BIN_SECONDS)
 MIN_SUBCARRIER_COUNT = 12
 MIN_STEP_PACKET_COUNT = 4
 _MAX_SUBCARRIER_COUNT = 64
+# Evenly spaced times lie on the bins' edges, where rounding would put two packets into one bin.
+_TIME_TOLERANCE_SECONDS = 1e-6
 # A subcarrier or stream that is this many times weaker than the others holds only noise.
 _MAX_LEVEL_RATIO = 5
 
@@ -60,7 +62,7 @@ def bin_packets(streams: Streams, start_time: float) -> Bins:
     is_kept = gains[..., 0] > 0
     shapes = amplitudes / np.where(gains > 0, gains, np.inf)
     np.minimum(shapes, 2 * _MAX_LEVEL_RATIO, out=shapes)
-    positions = (times - start_time) / BIN_SECONDS
+    positions = (times - start_time + _TIME_TOLERANCE_SECONDS) / BIN_SECONDS
     indices = np.minimum(positions.astype(int), STEP_BIN_COUNT - 1)
     members = ((indices == np.arange(STEP_BIN_COUNT)[:, None]) & is_kept[:, None]).astype(
         np.float32

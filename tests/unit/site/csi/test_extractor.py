@@ -42,6 +42,15 @@ def test_motion_rises_with_the_count_alike_on_all_hardware():
     assert (levels[:-1].max(axis=1) < levels[1:].min(axis=1)).all()
 
 
+@pytest.mark.parametrize("start_time", [0.0, 1234.567, 1_700_000_000.123])
+@pytest.mark.parametrize("rate", [20, 25, 50])
+def test_packets_without_any_jitter_give_features_in_every_row(start_time, rate):
+    packets = enumerate(generate_packets(rate=rate))
+    rows = extract_rows(item._replace(time=start_time + index / rate) for index, item in packets)
+    assert len(rows) >= 10
+    assert [row.status for row in rows] == ["ok"] * len(rows)
+
+
 def add_junk_subcarriers(packet):
     return packet._replace(amplitudes=np.c_[packet.amplitudes, np.float32([[0, 0, 3e4, 1]])])
 
