@@ -37,7 +37,7 @@ from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.renewal import report_long_validity
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.config.cluster import Cluster
-from protoblend.config.node import NODE_CONFIG_FILE, NodeBundle, load_node_bundle
+from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, NodeBundle, load_node_bundle
 from protoblend.control.membership.disk.identity import force_rejoin
 from protoblend.control.state.machine import MIN_VOTER_COUNT
 from protoblend.protocol.admin import NodeAddress, Role
@@ -50,6 +50,7 @@ CHANGE_TIMEOUT_SECONDS = 3600.0
 _REPLACED_PREFIX = "replaced-"
 # The retained data may grow by this factor during a refill.
 _REFILL_GROWTH_FACTOR = 1.25
+_STAT_BLOCK_SIZE_BYTES = 512
 # In a new bundle, until a command has seen its local node join, or has printed how to start it.
 _JOINING_FILE = "joining"
 
@@ -289,17 +290,24 @@ async def replace_node(client: AdminClient, name: str) -> None:
     LocalCluster(cluster.directory).stop([name])
     bundle = load_node_bundle(cluster.get_bundle_directory(name))
     if (data_directory := bundle.data_directory).exists():
-        _prepare_refill(bundle)
+        _prepare_refill(cluster, bundle)
     await start_local_node(client, name)
     _delete_old_data(data_directory)
 
 
-def _prepare_refill(bundle: NodeBundle) -> None:
+def _prepare_refill(cluster: Cluster, bundle: NodeBundle) -> None:
     """An aggregator's old data may be one of only two copies until the node has caught up."""
     directory, node = bundle.data_directory, bundle.config.node
-    # That includes the old data of interrupted runs.
-    required_bytes = _compute_size_bytes(directory) * _REFILL_GROWTH_FACTOR
-    if shutil.disk_usage(directory).free - bundle.config.min_free_disk_bytes >= required_bytes:
+    size_bytes = _compute_size_bytes(directory)
+    # A stopped node's directory may be outdated, and lacks the space that etcd allocates ahead.
+    sizes = [size_bytes]
+    for other in cluster.aggregators if node.role == "aggregator" else ():
+        with contextlib.suppress(ConfigError):
+            other_bundle = load_node_bundle(cluster.get_bundle_directory(other.name))
+            sizes.append(_compute_size_bytes(other_bundle.data_directory))
+    required_bytes = max(sizes) * _REFILL_GROWTH_FACTOR
+    usable_bytes = shutil.disk_usage(directory).free - bundle.config.min_free_disk_bytes
+    if usable_bytes >= required_bytes:
         _move_contents_aside(directory)
     elif node.role == "worker":
         _move_contents_aside(directory)
@@ -312,14 +320,19 @@ def _prepare_refill(bundle: NodeBundle) -> None:
             node.name,
         )
         force_rejoin(directory)
+        # The refill of an interrupted run could not end beside that run's old data.
+        if usable_bytes < required_bytes - size_bytes:
+            _delete_old_data(directory)
 
 
-def _compute_size_bytes(directory: Path) -> int:
+def _compute_size_bytes(data_directory: Path) -> int:
+    """Return the allocated space, without the old data of interrupted runs."""
     size_bytes = 0
-    for parent, _, names in os.walk(directory):
+    for parent, directory_names, names in os.walk(data_directory):
+        directory_names[:] = (x for x in directory_names if not x.startswith(_REPLACED_PREFIX))
         for name in names:
             with contextlib.suppress(OSError):
-                size_bytes += Path(parent, name).lstat().st_size
+                size_bytes += Path(parent, name).lstat().st_blocks * _STAT_BLOCK_SIZE_BYTES
     return size_bytes
 
 

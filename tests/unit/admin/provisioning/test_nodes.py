@@ -1,5 +1,6 @@
 """Commands that change the nodes can be repeated after an interruption."""
 
+import random
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -187,4 +188,38 @@ async def test_a_replace_needs_no_space_for_a_second_copy(tmp_path, monkeypatch,
     monkeypatch.setattr(nodes, "require_quorum_without", AsyncMock())
     monkeypatch.setattr(nodes, "start_local_node", start := AsyncMock(side_effect=start_node))
     await nodes.replace_node(client, name)
+    start.assert_awaited_once()
+
+
+@pytest.mark.parametrize(
+    ("usable_size", "has_old_data", "expected_names"),
+    [
+        (12, False, {"replaced-"}),
+        (4, False, {"1.uploads"}),
+        (9, True, {"1.uploads", "replaced-"}),
+        (4, True, {"1.uploads"}),
+    ],
+)
+async def test_a_replace_leaves_space_for_the_data_of_the_other_aggregators(
+    tmp_path, monkeypatch, usable_size, has_old_data, expected_names
+):
+    """In units of `size_bytes`, node1 has 2 and node2 has 8. node3's bundle is gone."""
+
+    async def start_node(client, name):
+        assert {path.name[:9] for path in directory.iterdir()} == expected_names
+
+    client, size_bytes = SimpleNamespace(cluster=create_cluster(tmp_path, [None] * 3)), 1 << 18
+    sizes = {"node1/data": 2, "node2/data": 8} | (
+        {"node1/data/replaced-0": 8} if has_old_data else {}
+    )
+    for name, size in sizes.items():
+        (tmp_path / name).mkdir(exist_ok=True)
+        (tmp_path / name / "1.uploads").write_bytes(random.Random(0).randbytes(size * size_bytes))
+    (tmp_path / "node3/node.toml").unlink()
+    directory, config = tmp_path / "node1/data", load_node_bundle(tmp_path / "node1").config
+    usage = SimpleNamespace(free=config.min_free_disk_bytes + usable_size * size_bytes)
+    monkeypatch.setattr(nodes.shutil, "disk_usage", lambda _: usage)
+    monkeypatch.setattr(nodes, "require_quorum_without", AsyncMock())
+    monkeypatch.setattr(nodes, "start_local_node", start := AsyncMock(side_effect=start_node))
+    await nodes.replace_node(client, "node1")
     start.assert_awaited_once()
