@@ -91,7 +91,9 @@ class MemoryCluster:
     def start_node(self, shards=NO_SHARDS, other_nodes=(), file=None):
         """The node computes `shards`, and counts the uploads that it reads in `read_count`."""
         state = self.state
-        node = SimpleNamespace(read_count=0, follower=SimpleNamespace(state=state))
+        node = SimpleNamespace(
+            read_count=0, is_responsive=True, follower=SimpleNamespace(state=state)
+        )
 
         async def read_uploads(keys, retain):
             node.read_count += len(keys)
@@ -104,7 +106,8 @@ class MemoryCluster:
             return payload_rounds.argsort()
 
         async def call_all(method, request, *_):
-            return {i: await other.methods[method](request) for i, other in enumerate(other_nodes)}
+            nodes = (other for other in other_nodes if other.is_responsive)
+            return {i: await other.methods[method](request) for i, other in enumerate(nodes)}
 
         def get_live_job():
             return SimpleNamespace(round=state.newest_closed_round, assigned_shards=shards)
@@ -113,7 +116,8 @@ class MemoryCluster:
         node.follower.read_uploads, node.follower.find_read_order = read_uploads, find_read_order
         inputs = RoundInputs(node.follower, archive, None)
         node.results = RoundResults(SimpleNamespace(get_live_job=get_live_job), None, inputs)
-        node.summarizer = Summarizer(node.results, live_nodes := SimpleNamespace(call_all=call_all))
+        live_nodes = SimpleNamespace(call_all=call_all, list_addresses=lambda: other_nodes)
+        node.summarizer = Summarizer(node.results, live_nodes)
         file = file or SimpleNamespace(read_content=lambda: None, start_write=lambda _: None)
         node.tables = TableLoader(node.follower, node.results, node.summarizer, live_nodes, file)
         node.methods = {

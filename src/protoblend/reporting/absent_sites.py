@@ -52,8 +52,25 @@ def collect_absent_sites(table: SiteTable, min_age_rounds: int = 0) -> AbsentSit
     )
 
 
+def merge_absent_sites(contents: list[AbsentSites]) -> AbsentSites:
+    """Return the summary with the highest round of each site in any of `contents`."""
+    contents = sorted(contents, key=lambda content: content.round)
+    profiles, parts = list[Profile](), []
+    for content in contents:
+        parts.append(part := np.frombuffer(content.records, SUMMARY).copy())
+        part["profile"] += len(profiles)
+        profiles += content.profiles
+    site_ids = np.array([key for content in contents for key in content.site_ids], np.bytes_)
+    rounds = np.frombuffer(b"".join(content.rounds for content in contents), "<i8")
+    scores = np.concatenate([decode_scores(item.scores, len(item.site_ids)) for item in contents])
+    order = np.lexsort((rounds, site_ids))[::-1]
+    rows = order[np.unique(site_ids[order], return_index=True)[1]]
+    records, round_number = np.concatenate(parts), contents[-1].round
+    return _select_sites(rows, site_ids, rounds, records, scores, profiles, round_number)
+
+
 def _select_sites(
-    is_selected: Mask,
+    selection: Mask | Rows,
     site_ids: NDArray[np.bytes_],
     rounds: NDArray[np.int64],
     records: NDArray[np.void],
@@ -62,13 +79,13 @@ def _select_sites(
     round_number: int,
 ) -> AbsentSites:
     """Keep only the profiles of the selected sites, because a profile holds a site's tags."""
-    records = records[is_selected]
+    records = records[selection]
     codes, records["profile"] = np.unique(records["profile"], return_inverse=True)
     return AbsentSites(
-        site_ids=site_ids[is_selected].tolist(),
-        rounds=rounds[is_selected].astype("<i8").tobytes(),
+        site_ids=site_ids[selection].tolist(),
+        rounds=rounds[selection].astype("<i8").tobytes(),
         records=records.tobytes(),
         profiles=[profiles[code] for code in codes.tolist()],
-        scores=scores[is_selected].tobytes(),
+        scores=scores[selection].tobytes(),
         round=round_number,
     )

@@ -18,7 +18,7 @@ from protoblend.control.state.outcomes import DAY_SECONDS
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.sketches import STRATUM, compute_sketch
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
-from protoblend.reporting.absent_sites import AbsentSites, collect_absent_sites
+from protoblend.reporting.absent_sites import AbsentSites, collect_absent_sites, merge_absent_sites
 from protoblend.reporting.cache_file import CacheFile, encode_cache_file
 from protoblend.reporting.inventory import list_reported_room_types
 from protoblend.reporting.live_nodes import LiveNodes
@@ -113,7 +113,7 @@ class TableLoader:
                 round_number, index, changes.is_changed
             )
             first_recent_round = find_first_recent_round(self._copy.state, round_number)
-            absent_parts = await self._summarize_absent_sites(sites, changes.outdated_rows)
+            absent_parts = await self._summarize_absent_sites(sites, changes)
             room_types = list_reported_room_types(self._copy.state)
             unreliable_sites = self._copy.state.outcomes.get_shortlists().unreliable_sites
 
@@ -158,10 +158,9 @@ class TableLoader:
         return self._file_content
 
     async def export_absent_sites(self) -> bytes:
-        """Return the newest file of any live node, because a worker's or a new disk's may lag."""
+        """Merge the files of all live nodes, because even the newest one may lack sites."""
         contents = [self._file_content, *await self._fetch_absent_sites()]
-        newest = max(contents, key=lambda content: (content.round, len(content.site_ids)))
-        return await asyncio.to_thread(encode_cache_file, newest)
+        return await asyncio.to_thread(lambda: encode_cache_file(merge_absent_sites(contents)))
 
     async def prune_file(self) -> None:
         """Remove deleted sites from the file, also if another site now has their identifier.
@@ -227,8 +226,11 @@ class TableLoader:
         builder = TableBuilder(sites._replace(latest_rounds=latest_rounds), previous, previous_rows)
         return _Changes(builder, sources, is_participating, table_rows, is_changed, outdated_rows)
 
-    async def _summarize_absent_sites(self, sites: Enrollment, rows: Rows) -> list[Summaries]:
+    async def _summarize_absent_sites(
+        self, sites: Enrollment, changes: _Changes
+    ) -> list[Summaries]:
         state, parts, is_missing = self._copy.state, [], np.ones(len(sites.site_ids), bool)
+        rows = changes.outdated_rows
         async for uploads in self._iterate_latest_uploads(sites, rows):
             upload_rows = match_rows(sites.site_ids, np.array(list(uploads), np.bytes_))
             parts.append(summarize_uploads(upload_rows, uploads.values()))
@@ -240,8 +242,11 @@ class TableLoader:
 
         add_summaries(self._saved_sites)
         if is_missing[rows].any():
-            for content in await self._fetch_absent_sites():
+            for content in (contents := await self._fetch_absent_sites()):
                 add_summaries(content)
+            if len(contents) < len(self._live_nodes.list_addresses()):
+                # The next table asks again for these rows.
+                changes.sources.rounds[rows[is_missing[rows]]] = 0
         rows = rows[is_missing[rows]]
         if len(rows := rows[~_select_pooled_rounds(state, sites.latest_rounds[rows])]):
             # The sketch outlives the upload, and has a hash of its tags.

@@ -12,7 +12,7 @@ from protoblend.control.state.initial_state import create_initial_state
 from protoblend.protocol.site_health import HealthFilter
 from protoblend.reporting import cache_file
 from protoblend.reporting.absent_sites import AbsentSites
-from protoblend.reporting.cache_file import CacheFile
+from protoblend.reporting.cache_file import CacheFile, encode_cache_file
 from protoblend.reporting.reliability import describe_unreliable_site, rank_unreliable_sites
 from protoblend.reporting.report.recorder import summarize_round
 from protoblend.reporting.site_health import read_health_page
@@ -229,6 +229,34 @@ async def test_a_deleted_site_leaves_the_file_although_no_table_is_loaded(tmp_pa
         cluster.run_round({})
     table = await cluster.start_node(file=file).tables.load_table(4)
     assert dict(list_unreliable_sites(table)).keys() == expected_ids
+
+
+async def test_a_backup_has_the_summaries_that_the_newest_file_lacks(tmp_path):
+    """`new_node` loads its table while no other node answers."""
+    cluster, node, _ = await save_absent_sites(tmp_path)
+    for uploads in ({}, {}, {"bus-1": create_site_upload("tram", error=1)}, {}):
+        number = cluster.run_round(uploads)
+    new_node = cluster.start_node(other_nodes=(other_nodes := []))
+    assert await new_node.tables.export_absent_sites() == encode_cache_file(AbsentSites())
+    await new_node.tables.load_table(number)
+    assert (await new_node.tables.get_absent_sites()).site_ids == [b"bus-1"]
+    other_nodes.append(node)
+    (path := tmp_path / "restored").write_bytes(await new_node.tables.export_absent_sites())
+    table = await cluster.start_node(file=CacheFile(path, AbsentSites)).tables.load_table(number)
+    site_ids = ["bus-0", "bus-1", "bus-2"]
+    assert table.summaries["error"][table.find_rows(site_ids)].tolist() == [3, 1, 3]
+    assert list_room_types(table, [*site_ids, "hotel-0"]) == ["bus", "tram", "bus", "hotel"]
+
+
+async def test_a_node_asks_again_for_summaries_if_a_live_node_did_not_answer(tmp_path):
+    cluster, node, _ = await save_absent_sites(tmp_path)
+    cluster.run_round({})
+    new_node, errors = cluster.start_node(other_nodes=[node]), []
+    for is_responsive in (False, False, True):
+        node.is_responsive = is_responsive
+        table = await new_node.tables.load_table(cluster.run_round({}))
+        errors.extend(table.summaries["error"][table.find_rows(["bus-0"])])
+    np.testing.assert_array_equal(errors, [np.nan, np.nan, 3])
 
 
 async def test_the_file_is_emptied_after_retention_is_raised(tmp_path):

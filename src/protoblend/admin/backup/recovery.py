@@ -84,12 +84,14 @@ def recover_cluster(
 
 
 def _read_absent_sites(stores: Sequence[SegmentStore]) -> bytes | None:
-    """Return the intact file of the disk with the newest checkpoint."""
-    for store in sorted(stores, key=lambda item: item.list_numbers("checkpoint")[-1:])[::-1]:
+    """Return the largest intact file of the disks with the newest checkpoint."""
+    files = []
+    for store in stores:
         with contextlib.suppress(OSError, zlib.error):
-            zlib.decompress(content := (store.directory.parent / ABSENT_SITES_FILE).read_bytes())
-            return content
-    return None
+            content = (store.directory.parent / ABSENT_SITES_FILE).read_bytes()
+            size_bytes = len(zlib.decompress(content))
+            files.append((store.list_numbers("checkpoint")[-1:], size_bytes, content))
+    return max(files)[-1] if files else None
 
 
 def _merge_segments(
