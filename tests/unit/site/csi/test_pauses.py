@@ -6,6 +6,7 @@ import pytest
 from protoblend import CsiExtractor
 from protoblend.simulation.csi.room import Period, Room
 from protoblend.site.csi.sources import SourceTracker
+from tests.support.promises import BrokenPromiseError, check_promise
 
 MOTION_INDEX = CsiExtractor.feature_names.index("csi1_motion_320ms")
 FREQUENCIES_MHZ = np.linspace(0, 17.5, 56)
@@ -88,6 +89,26 @@ def test_a_second_of_damage_is_no_walk():
     is_damaged = (times + 2) % 5 < 1
     amplitudes[is_damaged] = generator.permuted(amplitudes[is_damaged], axis=1)
     assert measure_motion(times, amplitudes).max() < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="shifted_packets_show_motion")
+def test_a_second_of_shifted_packets_is_no_walk_at_a_low_packet_rate():
+    times, generator = np.arange(480) / 24, np.random.default_rng(0)
+    amplitudes = generate_amplitudes(times, 0 * times, 0.005, 0)
+    for index in np.flatnonzero((times + 2) % 5 < 1):
+        amplitudes[index] = np.roll(amplitudes[index], generator.integers(1, 56))
+    motion = measure_motion(times, amplitudes)
+    with check_promise():
+        assert motion.max() < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="short_motion_looks_like_damage")
+def test_short_and_fast_movements_show_at_a_low_packet_rate(measure_unsplit_motion):
+    times = np.arange(480) / 20
+    amplitudes = generate_amplitudes(times, compute_walked_seconds(times, 0.3, 3), 0.003, 0, 5)
+    expected, motion = measure_unsplit_motion(times, amplitudes), measure_motion(times, amplitudes)
+    with check_promise():
+        assert motion == pytest.approx(expected, rel=0.15)
 
 
 @pytest.mark.parametrize("factor", [0.05, 20])
