@@ -14,3 +14,17 @@ The agent now has its blend after 50 and 54 s. In 150 simulated losses of the wo
 
 **Tests.** `test_successive_requests_reach_a_saved_node_behind_many_silent_ones` in `tests/unit/site/client/test_failover.py`, and
 `test_aggregators_are_found_in_time_after_eight_workers_have_lost_power` in `test_power_failure.py` beside it.
+
+**Cost.** A review ran real SDK sites against front ends that were stopped for about 95% of the time. The overlapping attempts opened more connections, but the last site was served sooner than before.
+Each cell has the last site's seconds and the connections for each site. Each is one run, except two of the fix in the first row.
+
+| Case | 0.4.0 | Before the fix | With it |
+|---|---|---|---|
+| 1,500 sites start at once, 7 nodes | 62, 4.6 | 62, 4.1 | 56, 5.2 |
+| 1,200 sites start at once, 5 nodes | 56, 4.4 | 55, 3.7 | 50, 4.0 |
+| They poll after a full restart | 45, 3.6 | 57, 2.9 | 50, 3.2 |
+
+In a first run with 2,100 sites on 5 nodes, no version served all within 100 s, and the fix served fewest: 1,391, against 1,879 before it. Other work shared the cores of that run, and it was not repeated.
+
+**Still open** if `expected_blend_seconds` is 2 or more. A hedge then waits about as long as a handshake's timeout, so attempts do not overlap. In simulation, up to 10% of the sites
+were late after the loss of eight workers, by up to 30 s. A shorter delay would multiply a large fleet's handshakes after a restart, which was not measured. `test_power_failure.py` has the expected failure.

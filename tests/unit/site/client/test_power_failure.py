@@ -72,3 +72,20 @@ def test_aggregators_are_found_in_time_after_eight_workers_have_lost_power(expec
     for seed in range(60):
         random.seed(seed)
         assert simulate_outage(outage)[0] < 55, seed
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="large_fleet_tries_silent_workers_in_turn: a large fleet's site hedges no handshake "
+    "before its timeout, so each silent node costs 10 s",
+)
+def test_a_large_fleet_finds_aggregators_in_time_after_eight_workers_have_lost_power():
+    urls = tuple(f"https://worker{index}" for index in range(8))
+    outage = Outage(CLOSE_TIME - 2, math.inf, usual_seconds=1, urls=urls, surviving_urls=URLS)
+    outage.expected_blend_seconds = 12
+    for seed in range(150):
+        random.seed(seed)
+        seconds, _ = simulate_outage(outage)
+        with check_promise():
+            assert seconds < 60, seed
