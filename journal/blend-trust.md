@@ -353,6 +353,15 @@ What failed:
 I could not reproduce the 28% of [`multipath` sites whose peers halve their labels](bugs/bug-high-peer-labels-raise-counts.md), whose script was not kept. In eleven constructed groups, the second rule harms 0% to 10% of them, the
 fourth 0% to 10% and the fifth 0% to 7%. Whole generated days with aggregated blends gave 7%, 8% and 8%.
 
+**Result** on the recorded days of [Accuracy](../docs/accuracy.md#harm-and-the-status-ok), which chose nothing. Cells are the mean error for 0.4.0, the fourth rule and the fifth.
+
+| Peers | 3 labels | 10 | 30 | 100 | `low` |
+|---|---|---|---|---|---|
+| Same room | 1.58, 1.66, 1.66 | 1.28, 1.30, 1.30 | 1.11, 1.12, 1.11 | 0.88 in all | 1.97, 1.96, 1.93 |
+| Other room | 1.65, 1.69, 1.70 | 1.31, 1.35, 1.34 | 1.13, 1.17, 1.15 | 0.92, 0.89, 0.89 | 2.02, 2.18, 2.08 |
+
+Three lines are still over 0.03 above 0.4.0. With 3 labels, a site alone has also lost 0.03. The rest is the price of the weight within the labels, which harms fewer sites than the second rule on other seeds.
+
 ## Still open
 
 - `benchmarks.accuracy.regression` failed on `latent` with the second rule. Most of that gap exists without a blend: 0.512 against 0.490 for `standard`. Of eight constants, only the session effects
