@@ -24,7 +24,7 @@ Each cell has the last site's seconds and the connections for each site. Each is
 | 1,200 sites start at once, 5 nodes | 56, 4.4 | 55, 3.7 | 50, 4.0 |
 | They poll after a full restart | 45, 3.6 | 57, 2.9 | 50, 3.2 |
 
-In a first run with 2,100 sites on 5 nodes, no version served all within 100 s, and the fix served fewest: 1,391, against 1,879 before it. Other work shared the cores of that run, and it was not repeated.
+With 2,100 sites on 5 nodes, no version served all within 100 s. The fix served 1,313 and 1,464, against 1,374 before it. An earlier run, beside other work, gave 1,391 against 1,879, and 1,997 with 0.4.0.
 
 **Still open** if `expected_blend_seconds` is 2 or more. A hedge then waits about as long as a handshake's timeout, so attempts do not overlap. In simulation, up to 10% of the sites
 were late after the loss of eight workers, by up to 30 s. A shorter delay would multiply a large fleet's handshakes after a restart, which was not measured. `test_power_failure.py` has the expected failure.
