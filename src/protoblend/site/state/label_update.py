@@ -27,6 +27,8 @@ Lock = contextlib.AbstractContextManager[object]
 
 NO_LOCK: Lock = contextlib.nullcontext()
 _BATCH_SIZE = 1024
+# The rows between the clock and a later row make it valid if they have this share of the mean rate.
+_MIN_FUTURE_RATE_RATIO = 0.125
 
 
 class SampleUpdate:
@@ -127,12 +129,16 @@ def label_new_rows(
 def _find_week_start(row_times: Floats, label_time: float) -> float:
     """Return the start of the last 7 days of rows. A device may have been off for weeks since.
 
-    A row that is ahead of the clock has a wrong time, unless most rows are. The clock is then
-    behind, and only a row that is far ahead of `label_time` too is wrong.
+    A row that is ahead of the clock has a wrong time, unless enough rows lead up to it. If most
+    rows are ahead, only one that is far ahead of `label_time` too is wrong.
     """
     now = time.time()
-    if 2 * np.count_nonzero(row_times > now) <= len(row_times):
-        return min(float(row_times.max(initial=-math.inf)), now) - RETENTION_SECONDS
+    future_times = np.sort(row_times[row_times > now])
+    if 2 * len(future_times) <= len(row_times):
+        rates = np.arange(len(future_times)) / (future_times - now)
+        is_valid = rates >= _MIN_FUTURE_RATE_RATIO * len(row_times) / RETENTION_SECONDS
+        end_time = min(row_times.max(initial=-math.inf), future_times[is_valid].max(initial=now))
+        return float(end_time) - RETENTION_SECONDS
     row_times = row_times[row_times < max(now, label_time) + RETENTION_SECONDS]
     return float(row_times.max(initial=-math.inf)) - RETENTION_SECONDS
 

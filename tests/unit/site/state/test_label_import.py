@@ -232,6 +232,19 @@ def test_import_removes_no_label_from_before_the_last_seven_days(
         assert (START in get_labels(store), len(get_labels(store))) == (True, 3 - replace)
 
 
+@pytest.mark.parametrize("lead_hours", [10, 72])
+def test_rows_ahead_of_the_clock_do_not_extend_the_period_that_an_import_replaces(
+    tmp_path, monkeypatch, lead_hours
+):
+    monkeypatch.setattr(time, "time", lambda: START + 3600.0 * (171 - lead_hours))
+    with open_store(tmp_path) as store:
+        record_rows(store, range(START, START + 160 * 3600, 3600))
+        add_labels(store, create_hour(0, 9) + create_hour(5, 8), "staff.csv")
+        record_rows(store, range(START + 160 * 3600, START + 172 * 3600, 3600))
+        add_labels(store, create_hour(170, 3), "staff.csv", True)
+        assert get_labels(store) == {START: 9, START + 170 * 3600: 3}
+
+
 @pytest.mark.parametrize("lead_days", [1, 6.9])
 @pytest.mark.parametrize("last_hour", [None, 158, 400])
 def test_future_row_does_not_shorten_the_period_that_an_import_replaces(
