@@ -121,15 +121,19 @@ def calibrate_blend(blend, support, rows, counts, reliabilities, feature_scales,
     return blend + mean + min(fits, key=lambda fit: fit[0])[1]
 
 
-def compute_mask_norms(weights, scaled, sample_counts, fleet_scale):
-    """Return each class's expected squared norm of noise, given one site's `weights`."""
-    norms = np.zeros(weights.shape[1])
+def compute_mask_variances(weights, scaled, sample_counts, fleet_scale, min_shares):
+    """Return the noise variance of each class and scaled feature, given one site's `weights`."""
+    variances = np.zeros(scaled.shape[1:])
     for holder, label in np.argwhere(weights > 0.5):
         held = np.flatnonzero(sample_counts[holder])
         adjacent = [*held[held < label][-1:], *held[held > label][:1]]
-        steps = ((scaled[holder, adjacent] - scaled[holder, label]) ** 2).sum(axis=1)
-        norms[label] = (weights[holder, label] - 0.5) ** 2 * steps.min(initial=fleet_scale)
-    return norms
+        squares = (scaled[holder, adjacent] - scaled[holder, label]) ** 2
+        steps, shares = squares.sum(axis=1), min_shares
+        if adjacent:
+            shares = np.maximum(shares, squares[steps.argmin()] * len(shares) / steps.min())
+        norm = (weights[holder, label] - 0.5) ** 2 * steps.min(initial=fleet_scale)
+        variances[label] = norm * np.minimum(shares, 1) / len(shares)
+    return variances
 
 
 def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
@@ -180,8 +184,7 @@ def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
         own = prototypes[site], sample_counts[site], reliabilities[site]
         blend = calibrate_blend(blend, support[site], *own, feature_scales, is_offset_only)
         blends[site, is_filled] = blend[is_filled]
-        norms = compute_mask_norms(weights, scaled, sample_counts, fleet_scale)
-        mask_variances[site] = np.outer(norms, np.minimum(feature_scales**2, 5 * variances)) / len(
-            variances
+        mask_variances[site] = feature_scales**2 * compute_mask_variances(
+            weights, scaled, sample_counts, fleet_scale, 5 * variances / feature_scales**2
         )
     return blends, round_support(support), mask_variances

@@ -106,6 +106,17 @@ def test_noise_of_each_feature_follows_its_own_unit():
     assert 0.01 < errors.min() <= errors.max() < 1
 
 
+@pytest.mark.parametrize("empty_room_factor", [0, 1e-6])
+def test_features_that_agree_in_the_shared_class_are_masked_in_other_classes(empty_room_factor):
+    prototypes, _ = generate_fleet(2, 16, cohort_count=1)
+    prototypes[:, 0, 12:] *= empty_room_factor
+    sample_counts = np.full((2, 21), 50)
+    sample_counts[1, 1:] = 0
+    uploads = build_uploads(prototypes, sample_counts)
+    blend = compute_blends(uploads)[format_site_id(1)].get_prototypes()
+    assert (blend - prototypes[0])[1:].std(axis=0).min() > 0.01
+
+
 def test_noise_is_the_same_for_every_site_and_independent_for_another_amplitude():
     prototypes, sample_counts = generate_fleet(30, 512, cohort_count=1)
     sample_counts[:, :20], sample_counts[:, 20] = 50, 50 * np.eye(30)[0]

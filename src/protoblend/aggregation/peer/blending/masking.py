@@ -87,7 +87,9 @@ def mask_class(
     """
     dimension = len(feature_weights)
     prototype = view_row(records[label]["address"], dimension)
-    step, span = _measure_classes(records, label, feature_weights)
+    adjacent_label, step, span = _measure_classes(records, label, feature_weights)
+    adjacent_row = view_row(records[adjacent_label]["address"], dimension)
+    step_amplitude_ratio = np.sqrt(dimension / step) if step > 0 else 0.0
     squared_norm = min(fleet_scale, step)
     if is_suspect:
         span = min(span, fleet_scale if is_checked else max(fleet_scale, step))
@@ -108,9 +110,13 @@ def mask_class(
         else:
             magnitude = abs(np.float64(prototype[index]))
             min_amplitude = strength * min_share * magnitude * 2.0**-63
-            noise = _draw_noise(
-                counter, max(amplitude / noise_weights[index], min_amplitude), magnitude
+            # Sites can agree on a feature in their shared classes, although it varies in others.
+            feature_step = abs(np.float64(prototype[index]) - adjacent_row[index])
+            step_amplitude = min(
+                amplitude * feature_step * step_amplitude_ratio, amplitude / feature_weights[index]
             )
+            feature_amplitude = max(amplitude / noise_weights[index], step_amplitude)
+            noise = _draw_noise(counter, max(feature_amplitude, min_amplitude), magnitude)
         row[index] = max(min(row[index] + noise, MAX_FLOAT32), -MAX_FLOAT32)
 
 
@@ -132,11 +138,11 @@ def _draw_noise(seed: np.uint64, amplitude: float, magnitude: float) -> float:
 @compile_subroutine
 def _measure_classes(
     records: NDArray[np.void], label: int, feature_weights: Rows
-) -> tuple[float, float]:
-    """Return the squared distances from `label` to an adjacent and to an end class of its holder.
+) -> tuple[int, float, float]:
+    """Return the holder's nearer adjacent class, and the squared distances from `label` to it and
+    to the farther end class.
 
-    The first is the smaller of both sides, and the second the larger. For a holder of one class,
-    they are infinity and 0.
+    For a holder of one class, they are `label`, infinity and 0.
     """
     first = previous = following = last = label
     for other in range(CLASS_COUNT):
@@ -156,10 +162,11 @@ def _measure_classes(
         to_previous += ((value - previous_row[index]) * weight) ** 2
         to_following += ((value - following_row[index]) * weight) ** 2
         to_last += ((value - last_row[index]) * weight) ** 2
-    step = min(
-        to_previous if previous < label else np.inf, to_following if following > label else np.inf
-    )
-    return step, max(to_first, to_previous, to_following, to_last)
+    span = max(to_first, to_previous, to_following, to_last)
+    to_previous = to_previous if previous < label else np.inf
+    to_following = to_following if following > label else np.inf
+    adjacent_label = previous if to_previous <= to_following else following
+    return adjacent_label, min(to_previous, to_following), span
 
 
 @compile_subroutine
