@@ -284,6 +284,21 @@ After the restart, the cores were full until second 60, and a blend followed its
 With sites of 0.4.0, the new nodes gave a p99 of 15.8 s without a fault, and of 32.8 s with a pause. Those receipts had a p99 of 23 s. Their restart was run only early, on 9ffa283a, and took 81 s.
 One run of 693b15b3 lost 37% of its CPU time to the host. A quarter of the sites then missed the first round, which needs nearly all of the remaining time.
 
+### After the fixes of the SDK's failover
+
+The same restart of 400,000 sites, in three alternating runs. Each commit ran its own driver, which follows its SDK.
+
+| Commit | p99 | Last blend | Sites later than 60 s |
+|---|---|---|---|
+| e3a779fd | 56.1, 57.1, 55.8 | 69.6, 68.0, 67.0 | 91, 139, 72 |
+| 74b6eb53 | 54.5, 56.7, 56.6 | 60.7, 63.2, 61.8 | 3, 22, 4 |
+
+The gain is in the tail alone, and was not isolated. It fits sites that [leave a dead connection sooner](bugs/bug-site-waits-on-dead-connection.md). Two sites missed the round before the restart in every run.
+The p99 is still the front ends' CPU time, so the 60 s stay missed.
+
+`test_sdk_sites_replace_a_failed_owner_on_open_connections` passes with both commits' code at three cores a cluster. At 1.25 cores, two and three of its four cases failed, with 45 to 65 new connections against a limit of 25.
+Sites probably lack their standby connection then. That was not confirmed.
+
 ## The missed targets
 
 These are of 0.4.0, on three nodes of 4 cores, unless stated. [Performance](../docs/performance.md) has the ranges.
