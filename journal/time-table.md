@@ -293,6 +293,9 @@ The same restart of 400,000 sites, in three alternating runs. Each commit ran it
 | e3a779fd | 56.1, 57.1, 55.8 | 69.6, 68.0, 67.0 | 91, 139, 72 |
 | 74b6eb53 | 54.5, 56.7, 56.6 | 60.7, 63.2, 61.8 | 3, 22, 4 |
 
+With 120,000 sites and an outage of 15 s, the last blend took 27.7, 30.0 and 28.8 s before, and 20.0, 20.9 and 20.2 s after. The p99 stayed at 18 to 20 s.
+With 4,000 sites and no fault, the median p99 of nine rounds was 0.38 s before and 0.41 s after, within ranges of 0.34 to 0.49 s and 0.35 to 0.47 s.
+
 The gain is in the tail alone, and was not isolated. It fits sites that [leave a dead connection sooner](bugs/bug-site-waits-on-dead-connection.md). Two sites missed the round before the restart in every run.
 The p99 is still the front ends' CPU time, so the 60 s stay missed.
 

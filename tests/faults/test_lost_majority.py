@@ -226,6 +226,7 @@ async def test_a_killed_node_of_an_earlier_release_keeps_its_last_receipt(tmp_pa
         await asyncio.to_thread(run_round, config, tokens)
         # The checkpoint that follows the seal must not hold the receipts below.
         await wait_until(lambda: list_checkpointed_rounds(cluster, "node1") == {2: 0})
+        old_paths = set(directory.glob("node*/data/segments/*.checkpoint*"))
         (_, receipt) = await asyncio.to_thread(send_uploads, config, tokens)
         path, digest = "etcd/member/snap/db", bytes.fromhex(receipt["digest"])
         await wait_until(
@@ -238,6 +239,9 @@ async def test_a_killed_node_of_an_earlier_release_keeps_its_last_receipt(tmp_pa
         await cluster.kill_nodes("node1", "node2")
     finally:
         local.stop()
+    # A slow copy causes an election, and a new leader writes a checkpoint with those receipts.
+    for new_path in set(directory.glob("node*/data/segments/*.checkpoint*")) - old_paths:
+        new_path.unlink()
     shutil.copyfile(copy / path, cluster.get_data_directory("node1") / path)
     for name in ("node1", "node2"):
         disks = read_survivor(cluster, name, tmp_path)
